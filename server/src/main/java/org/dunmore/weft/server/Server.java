@@ -3,6 +3,7 @@ package org.dunmore.weft.server;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +58,12 @@ public final class Server implements AutoCloseable {
     }
 
     public static Server start(ServerConfig config, TimeSource time, ProtocolDecorator decorator) {
+        if (Files.notExists(config.admin().tokenFile())) {
+            config.admin().createToken();
+            LOG.warn(
+                    "admin.token_file {} was missing, and now has a new token",
+                    config.admin().tokenFile());
+        }
         Server server = new Server(ServerSetup.load(config, time), decorator);
         server.supervisor.start();
         return server;

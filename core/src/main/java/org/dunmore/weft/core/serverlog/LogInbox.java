@@ -17,6 +17,12 @@ import org.dunmore.weft.core.store.Table;
 public final class LogInbox {
     private static final int BATCH_RECORD_COUNT = 256;
 
+    /** A key has the table, a class of records and a hash. One more byte marks {@link Entry#isWrittenAfterLoss}. */
+    private static final int UNMARKED_KEY_BYTES = 1 + Integer.BYTES + 32;
+
+    /** {@code isWrittenAfterLoss} says that the replaced data wrote {@code record} while it knew that it lacked rows. */
+    private record Entry(LogRecord record, boolean isWrittenAfterLoss) {}
+
     private LogInbox() {}
 
     /**
@@ -28,17 +34,23 @@ public final class LogInbox {
             KeyValueStore source, SigningKey serverKey, Consumer<Consumer<KeyValueStore>> batchWriter) {
         batchWriter.accept(target -> LogRepair.copyWithheldRows(source, target));
         LogCipher cipher = LogCipher.fromServerKey(serverKey);
-        Stream<LogRecord> records = LogImport.findLogId(source) == null
-                ? streamUnversionedRecords(source)
+        boolean wasRecovering = source.get(Table.DATA_LOSS.createKey()) != null;
+        Stream<Entry> entries = LogImport.findLogId(source) == null
+                ? streamUnversionedRecords(source).map(record -> new Entry(record, false))
                 : source.streamKeys(Table.LOG_INDEX.createKey())
-                        .flatMap(key -> Stream.ofNullable(LogIndex.findIntactRecord(source, key, cipher)));
+                        .flatMap(key -> Stream.ofNullable(LogIndex.findIntactRecord(source, key, cipher))
+                                .map(record -> new Entry(
+                                        record,
+                                        wasRecovering
+                                                && LogIndex.readEntry(source, key)
+                                                        .authored())));
         Stream.of(
-                        records,
-                        LogIndex.streamExpiredDeletions(source),
-                        source.streamKeys(Table.LOG_INBOX.createKey()).map(key -> readRecord(source, key)))
+                        entries,
+                        LogIndex.streamExpiredDeletions(source).map(record -> new Entry(record, false)),
+                        source.streamKeys(Table.LOG_INBOX.createKey()).map(key -> readEntry(source, key)))
                 .flatMap(Function.identity())
                 .gather(Gatherers.windowFixed(BATCH_RECORD_COUNT))
-                .forEach(batch -> batchWriter.accept(target -> batch.forEach(record -> addRecord(target, record))));
+                .forEach(batch -> batchWriter.accept(target -> batch.forEach(entry -> addEntry(target, entry))));
     }
 
     /** Merges all rows and one batch of room chunks, and returns whether more remain. The first call belongs to the start's task. */
@@ -46,7 +58,8 @@ public final class LogInbox {
         List<byte[]> chunkKeys =
                 store.listKeys(Table.LOG_INBOX.createKey(1), Table.LOG_INBOX.createKey(2), BATCH_RECORD_COUNT);
         Consumer<byte[]> merger = key -> {
-            store.mergeRecord(readRecord(store, key));
+            Entry entry = readEntry(store, key);
+            store.mergeRecord(entry.record, entry.isWrittenAfterLoss);
             store.delete(key);
         };
         LogImport.updateRows(store, Table.LOG_INBOX.createKey(0), merger);
@@ -62,7 +75,8 @@ public final class LogInbox {
                         .map(key -> LogRecord.createImport(key, RowVersion.RESTORED.importRank(), source.get(key))));
     }
 
-    private static void addRecord(KeyValueStore target, LogRecord record) {
+    private static void addEntry(KeyValueStore target, Entry entry) {
+        LogRecord record = entry.record;
         boolean isChunk = LogRecord.isChunk(record.key());
         if (!isChunk || target.get(record.key()) == null) {
             byte[] encoded = record.encodeRecord();
@@ -71,12 +85,15 @@ public final class LogInbox {
                             .startKey()
                             .writeInt(isChunk ? 1 : 0)
                             .writeBytes(Sha256.hash(encoded))
+                            .writeBytes(new byte[entry.isWrittenAfterLoss ? 1 : 0])
                             .toByteArray(),
                     encoded);
         }
     }
 
-    private static LogRecord readRecord(KeyValueStore store, byte[] inboxKey) {
-        return LogRecord.read(new ByteReader(requireNonNull(store.get(inboxKey))));
+    private static Entry readEntry(KeyValueStore store, byte[] inboxKey) {
+        return new Entry(
+                LogRecord.read(new ByteReader(requireNonNull(store.get(inboxKey)))),
+                inboxKey.length > UNMARKED_KEY_BYTES);
     }
 }

@@ -215,6 +215,11 @@ public final class ReplicatedStore implements KeyValueStore {
 
     /** Applies a record from another copy of the log, and returns whether that changed the row's value. */
     public boolean mergeRecord(LogRecord returned) {
+        return mergeRecord(returned, false);
+    }
+
+    /** With {@code isWrittenAfterLoss}, {@code returned} counts as a write of this disk, unless the local version is one too. */
+    boolean mergeRecord(LogRecord returned, boolean isWrittenAfterLoss) {
         byte[] key = returned.key();
         Table table = findReplicatedTable(key);
         if (table == null || !withheldRows.admitRecord(returned)) {
@@ -228,13 +233,13 @@ public final class ReplicatedStore implements KeyValueStore {
         boolean hasEarlierImport = version.hasOtherImport(returned.version()) && store.get(LATEST_IMPORT_KEY) != null;
         // A row that only an earlier import found has been deleted since, if its table has deletions.
         if (entry == null && !(hasEarlierImport && DELETABLE_TABLES.contains(table))) {
-            return replaceRecord(returned);
+            return replaceRecord(returned, isWrittenAfterLoss);
         }
         if (entry != null && version.isAfter(returned.version())) {
             return false;
         }
         if (returned.version().isAfter(version) && !(hasEarlierImport && version.isImported())) {
-            return replaceRecord(returned);
+            return replaceRecord(returned, isWrittenAfterLoss);
         }
         LogRecord local = new LogRecord(key, version, store.get(key));
         if (version.equals(returned.version()) && Arrays.equals(local.value(), returned.value())) {
@@ -244,8 +249,11 @@ public final class ReplicatedStore implements KeyValueStore {
         byte[] value = Arrays.equals(local.value(), returned.value())
                         || (hasEarlierImport && returned.version().isImported())
                 ? local.value()
-                : resolveConflict(table, local, authored, returned);
-        return replaceRecord(createMergedRecord(key, version, returned.version(), value), authored);
+                : isWrittenAfterLoss && !authored
+                        ? resolveConflict(table, returned, true, local)
+                        : resolveConflict(table, local, authored, returned);
+        return replaceRecord(
+                createMergedRecord(key, version, returned.version(), value), authored || isWrittenAfterLoss);
     }
 
     private byte @Nullable [] resolveConflict(Table table, LogRecord local, boolean authored, LogRecord returned) {

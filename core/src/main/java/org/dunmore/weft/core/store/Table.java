@@ -234,6 +234,7 @@ public enum Table {
     DEVICE_INBOXES(0xE8, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     DEVICE_INBOX_OVERFLOW(0xE9, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     TO_DEVICE_TRANSACTIONS(0xEA, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
+    DEFERRED_WILDCARDS(0xB3, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     DEVICE_RECORDS(0xEB, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     MAILBOX_PAYLOADS(0xEC, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     MAILBOX_PAYLOAD_OVERFLOW(0xED, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),

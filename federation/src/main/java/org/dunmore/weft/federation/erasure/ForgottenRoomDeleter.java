@@ -117,9 +117,10 @@ public final class ForgottenRoomDeleter {
                                 && !Declines.isDeclined(context.store(), invite));
     }
 
-    /** Unlike a use of the room, these conditions do not restart its timer. */
+    /** Unlike a use of the room, these conditions do not restart its timer. A lost row may show that the room is in use. */
     private boolean mayReceiveEvents(Room room) {
         return gateway.hasPendingEvents(room.getId())
+                || gateway.getServerLog().mayLackRows()
                 || !gateway.getRecovery().isReady(room.getId())
                 || gateway.getRecovery().mayLackEvents(room.getId());
     }

@@ -40,7 +40,7 @@ final class BatchInbox {
             long now = context.getScheduler().getNow();
             TokenBucket budget =
                     budgetsByOrigin.computeIfAbsent(origin, _ -> new TokenBucket(BYTES_PER_SECOND, BURST_BYTES));
-            if (!budget.tryAcquire(now)) {
+            if (!context.getHandler().acceptsPayloads(origin) || !budget.tryAcquire(now)) {
                 return BatchOutcome.DEFERRED;
             }
             byte[] payload = Batch.openPayload(context.node().identity().signingKey(), signedBytes);

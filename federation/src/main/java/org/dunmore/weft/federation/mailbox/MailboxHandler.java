@@ -20,6 +20,11 @@ public interface MailboxHandler {
     /** Reports a newer record of a remote user. */
     void handleRecordChange(String userId);
 
+    /** Returns false while the payloads of {@code origin} must stay unacknowledged, because their messages cannot be kept. */
+    default boolean acceptsPayloads(String origin) {
+        return true;
+    }
+
     /** Stores the messages in {@code payload}. May throw {@code MalformedDataException}, which discards the rest. */
     void deliverPayload(String origin, byte[] payload);
 

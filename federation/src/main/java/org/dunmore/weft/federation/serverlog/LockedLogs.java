@@ -36,7 +36,7 @@ public final class LockedLogs {
     /** Each replica's own header, because an outdated one names an earlier recovery key, or none. */
     private final Map<LogCopy, LogHeader> headers = new HashMap<>();
 
-    /** The logs that were locked while a loss was suspected, by ID. They are stored. */
+    /** The logs that were locked after a known loss, or on an empty disk, by ID. They are stored. */
     private final Map<Long, LogHeader> lostHeaders = new HashMap<>();
 
     private @Nullable Long replacedLogId;
@@ -79,12 +79,15 @@ public final class LockedLogs {
         streamLockedHeaders().forEach(header -> previousLogs.closeLog(header.getLogId()));
     }
 
-    /** Locks the log that this start has closed if the disk proves old, and closes the unlocked logs once nothing can return. */
-    void reviewLogs(long uptimeMillis, boolean lossSuspected, boolean recoveryFinished) {
+    /**
+     * Locks the log that this start has closed if the disk may be old, and closes the unlocked logs once nothing can return.
+     * Only with {@code hasLostRows} does a locked log suspend credentials, because a moved data directory is a suspected loss too.
+     */
+    void reviewLogs(long uptimeMillis, boolean lossSuspected, boolean hasLostRows, boolean recoveryFinished) {
         if (replacedLogId != null && lossSuspected) {
             previousLogs.lockLog(replacedLogId);
         }
-        if (lossSuspected) {
+        if (hasLostRows) {
             for (LogHeader header : streamLockedHeaders().toList()) {
                 if (lostHeaders.putIfAbsent(header.getLogId(), header) == null) {
                     previousLogs.storeHeader(header);

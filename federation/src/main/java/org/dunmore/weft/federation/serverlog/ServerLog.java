@@ -376,7 +376,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         updateCompleteness();
         updateRoster();
         lockedLogs.reviewLogs(
-                now - startMillis, recovery.isLossSuspected(), isVerified() && !uploadBudget.areUploadsReturning());
+                now - startMillis,
+                recovery.isLossSuspected(),
+                recovery.isLossSuspected()
+                        && (startedEmpty || recovery.getStatus().dataLoss() != null),
+                isVerified() && !uploadBudget.areUploadsReturning());
         alarm.wakeAfter(busy || !hasReportedCompletion ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
     }
 

@@ -35,10 +35,13 @@ record AccountEndpoints(
     CompletableFuture<Response> createUser(Request request) {
         JsonFields body = parseAccount(request);
         ObjectNode profile = Profiles.parseProfile(body);
+        boolean isNew = !accounts.hasUser(accounts.toUserId(getUsername(body)));
         return accounts.createUser(
                         getUsername(body), body.getString("password"), body.getBoolean("temporary_password", false))
                 .thenApply(userId -> {
-                    profiles.initializeProfile(userId, profile);
+                    if (isNew) {
+                        profiles.initializeProfile(userId, profile);
+                    }
                     return Response.fromJson(Map.of("user_id", userId));
                 });
     }

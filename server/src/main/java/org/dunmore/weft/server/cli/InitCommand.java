@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -30,8 +28,6 @@ import picocli.CommandLine.Spec;
         description = "Creates a server's configuration, key, certificate request, admin token and recovery key.")
 @SuppressWarnings("NullAway.Init") // picocli assigns the fields.
 final class InitCommand implements Callable<Integer> {
-    private static final int TOKEN_BYTES = 24;
-
     @Spec
     CommandSpec spec;
 
@@ -73,9 +69,7 @@ final class InitCommand implements Callable<Integer> {
                 serverName,
                 configFile.resolveSibling("server"),
                 spec.commandLine().getOut());
-        byte[] token = new byte[TOKEN_BYTES];
-        new SecureRandom().nextBytes(token);
-        TextFiles.createSecret(tokenFile, HexFormat.of().formatHex(token) + "\n");
+        config.admin().createToken();
         TextFiles.createPublic(configFile, configText);
         FirstStartFile.fromKeyFile(config.keyFile()).createFile();
         spec.commandLine().getOut().println("Put the server.crt and root.crt that you get back beside " + configFile);

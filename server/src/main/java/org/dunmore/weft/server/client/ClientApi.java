@@ -106,11 +106,9 @@ public final class ClientApi {
         membershipEndpoints.addRoutes();
 
         Counter stream = new Counter(context.store(), "stream");
-        Filters filters = new Filters(context.store());
+        Filters filters = new Filters(context);
         AccountData accountData = new AccountData(
-                context.gateway().getReplicatedStore(),
-                stream,
-                (userId, roomId) -> getTimeline().handleAccountData(userId, roomId));
+                context, stream, (userId, roomId) -> getTimeline().handleAccountData(userId, roomId));
         Receipts receipts = new Receipts(
                 context,
                 rooms,

@@ -8,7 +8,9 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -212,6 +214,8 @@ public record ServerConfig(
     public record Admin(InetSocketAddress listen, Path tokenFile) {
         public static final String DEFAULT_LISTEN = "127.0.0.1:8009";
 
+        private static final int TOKEN_BYTES = 24;
+
         private static final Pattern TOKEN_PATTERN = Pattern.compile("[!-~]{16,}");
 
         /** Returns the bearer token of the admin API. */
@@ -222,6 +226,13 @@ public record ServerConfig(
                         "admin.token_file " + tokenFile + " must hold 16 or more ASCII characters without spaces");
             }
             return token;
+        }
+
+        /** Writes a new random token to {@link #tokenFile}, which must not exist. */
+        public void createToken() {
+            byte[] token = new byte[TOKEN_BYTES];
+            new SecureRandom().nextBytes(token);
+            TextFiles.createSecret(tokenFile, HexFormat.of().formatHex(token) + "\n");
         }
 
         private static Admin read(TomlTable table) {

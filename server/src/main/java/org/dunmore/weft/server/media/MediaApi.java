@@ -118,7 +118,9 @@ public final class MediaApi implements AutoCloseable {
 
     private boolean mayLackCitations() {
         RecoveryGate recovery = context.gateway().getRecovery();
-        return recovery.getStatus().recovering() || recovery.mayLackEvents(null);
+        return recovery.getStatus().recovering()
+                || recovery.mayLackEvents(null)
+                || context.gateway().getServerLog().mayLackRows();
     }
 
     /**

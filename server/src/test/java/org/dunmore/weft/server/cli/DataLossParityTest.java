@@ -48,6 +48,7 @@ class DataLossParityTest extends FederationFixture {
             Table.REQUESTED_WITHDRAWALS,
             // Only a loss writes rows.
             Table.RECOVERED_TAGS,
+            Table.DEFERRED_WILDCARDS,
             Table.LOG_INBOX,
             Table.PREVIOUS_LOGS,
             Table.SALVAGED_CITATIONS,

@@ -215,6 +215,64 @@ class ApplicationServiceTest {
     }
 
     @Test
+    void lostCursorsStillRetractASealedMessage() throws InterruptedException {
+        joinRemoteUser();
+        takeTextsUntil(amal, "joined");
+        String sealedId = cy.sendText(roomId, "spam").getString("event_id");
+        ApiFixture moderatorSide = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, server.store)))
+                .join();
+        server.pullFrom(remoteServer, roomId);
+        takeTextsUntil("spam");
+        openTransaction(amal, "pending");
+        moderatorSide.new User(amal.id, amal.accessToken)
+                .put("/rooms/" + roomId + "/state/org.dunmore.weft.seal/user:" + cy.id, "{'sealed':true}")
+                .assertOk();
+        server.pullFrom(moderatorSide, roomId);
+        amal.get("/sync").assertOk();
+
+        ApiFixture.runOnLoop(() -> {
+            server.store.listKeys(Table.FEED_CURSORS.createKey()).forEach(server.store::delete);
+            server.restartServer();
+        });
+        serviceStatus = 200;
+
+        amal.sendText(roomId, "last").assertOk();
+        List<JsonNode> events = new ArrayList<>();
+        while (events.stream()
+                .noneMatch(event -> event.at("/content/body").asString("").equals("last"))) {
+            events.addAll(takeAcceptedAttempt().events);
+        }
+        assertThat(events)
+                .extracting(event -> event.path("redacts").asString(""))
+                .contains(sealedId);
+    }
+
+    @Test
+    void eventThatReturnsBeforeItsRoomsAliasIsDelivered() throws InterruptedException {
+        String otherId = amal.createRoom("{}");
+        ApiFixture replica = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, server.store)))
+                .join();
+        replica.new User(amal.id, amal.accessToken)
+                .put("/directory/room/#sms_water:a.test", "{'room_id':'" + otherId + "'}")
+                .assertOk();
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = true);
+        String eventId = amal.sendText(otherId, "early").getString("event_id");
+        ApiFixture.awaitScheduledTasks(300);
+
+        server.gateway.returnRecords(server, replica.store);
+
+        List<String> eventIds = new ArrayList<>();
+        while (!eventIds.contains(eventId)) {
+            takeAcceptedAttempt()
+                    .events
+                    .forEach(event -> eventIds.add(event.get("event_id").stringValue()));
+        }
+        assertThat(eventIds).doesNotHaveDuplicates();
+    }
+
+    @Test
     void oldOrLostCursorsRepeatNoAcknowledgedEvent() throws InterruptedException {
         for (boolean hasOldCursors : List.of(true, false)) {
             MemoryStore oldData = ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(server.store.copy()))

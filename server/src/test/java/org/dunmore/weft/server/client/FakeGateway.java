@@ -22,7 +22,9 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
@@ -58,6 +60,7 @@ final class FakeGateway implements RoomGateway {
     int syncedResponseCount;
     boolean logVerified = true;
     boolean mayLackRows;
+    boolean awaitsRecoveryKey;
     final Set<String> unverifiedFileIds = new HashSet<>();
     final List<Runnable> completionListeners = new ArrayList<>();
     final FakeMailbox mailbox = new FakeMailbox();
@@ -92,6 +95,16 @@ final class FakeGateway implements RoomGateway {
     @Override
     public void syncBeforeResponse() {
         syncedResponseCount++;
+    }
+
+    /** Merges the records of {@code source}, as a replica returns them, and completes the server log. */
+    void returnRecords(ApiFixture server, MemoryStore source) {
+        ApiFixture.runOnLoop(() -> {
+            server.addReplacedLog(source, server.store);
+            LogInbox.mergeRecords(replicatedStore);
+            mayLackRows = false;
+            completionListeners.forEach(Runnable::run);
+        });
     }
 
     @Override
@@ -131,7 +144,7 @@ final class FakeGateway implements RoomGateway {
 
             @Override
             public boolean awaitsRecoveryKey() {
-                return false;
+                return awaitsRecoveryKey;
             }
 
             @Override

@@ -295,6 +295,41 @@ class PushTest {
     }
 
     @Test
+    void pusherThatReturnsLateGetsTheMentionAndTheOthersGetItOnce() throws InterruptedException {
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = true);
+        String firstId = sendMention(amal);
+        assertThat(takeAcceptedId()).isEqualTo(firstId);
+
+        bo.post(
+                        "/pushers/set",
+                        "{'kind':'http','app_id':'app','pushkey':'late','app_display_name':'a','device_display_name':'d','lang':'en','data':{'url':'%s'}}"
+                                .formatted(server.pushGateways.getFirst() + NOTIFY_PATH))
+                .assertOk();
+
+        JsonNode notification = takeNotification();
+        assertThat(notification.at("/devices/0/pushkey").stringValue()).isEqualTo("late");
+        assertThat(notification.get("event_id").stringValue()).isEqualTo(firstId);
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = false);
+        String secondId = sendMention(amal);
+        assertThat(List.of(takeAcceptedId(), takeAcceptedId())).containsOnly(secondId);
+    }
+
+    @Test
+    void pusherWaitsWhileALockedLogMayRevokeItsLogin() throws InterruptedException {
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().createUser("nurse", "password"))
+                .join();
+        User nurse = server.toUser(server.logIn("nurse", "password"));
+        nurse.joinRoom(roomId).assertOk();
+        ApiFixture.runOnLoop(() -> server.gateway.awaitsRecoveryKey = true);
+
+        String eventId = sendMention(nurse);
+
+        assertThat(notifications.poll(1, TimeUnit.SECONDS)).isNull();
+        ApiFixture.runOnLoop(() -> server.gateway.awaitsRecoveryKey = false);
+        assertThat(takeAcceptedId()).isEqualTo(eventId);
+    }
+
+    @Test
     void redactedNamesDoNotReachTheGateway() throws InterruptedException {
         User cy = server.registerUser("cy");
         cy.joinRoom(roomId).assertOk();

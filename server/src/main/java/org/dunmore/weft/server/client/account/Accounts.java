@@ -23,7 +23,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ public final class Accounts {
 
     private final ServerContext context;
     private final Devices devices;
-    private final JsonTable accounts;
+    private final ReplicatedTable accounts;
     private final PasswordHasher hasher;
     private final Map<String, AccountState> statesByUser = new TreeMap<>();
     private final Map<String, LegacyReactivation> reactivationsByUser = new HashMap<>();
@@ -57,18 +57,16 @@ public final class Accounts {
     public Accounts(ServerContext context, Devices devices) {
         this.context = context;
         this.devices = devices;
-        accounts = new JsonTable(context.store(), Table.ACCOUNTS);
+        accounts = new ReplicatedTable(context, Table.ACCOUNTS);
         hasher = new PasswordHasher(context.eventLoop());
         unverifiedAccounts = new UnverifiedAccounts(context);
-        accounts.addSubstitutes(
-                context.gateway().getReplicatedStore(),
-                (key, account) -> account.put("user_id", key[0]).put(AccountMerge.LOCKED, true));
+        accounts.addSubstitutes((key, account) -> account.put("user_id", key[0]).put(AccountMerge.LOCKED, true));
         // The sender of a service has no row until it needs one, so that an empty disk writes none over a lost one.
         listServices()
                 .forEach(service -> statesByUser.put(service.getSenderId(context.serverName()), AccountState.ACTIVE));
-        accounts.forEach(this::cacheAccount);
-        accounts.setResolver(context.gateway().getReplicatedStore(), AccountMerge::mergeAccounts);
-        accounts.addReturnListener(context.gateway().getReplicatedStore(), key -> handleReturnedAccount(key[0]));
+        accounts.forEachLocal(this::cacheAccount);
+        accounts.setResolver(AccountMerge::mergeAccounts);
+        accounts.addReturnListener(key -> handleReturnedAccount(key[0]));
         context.rooms().addReturnedEventListener(EventTypes.MEMBER, this::handleReturnedEvent);
         context.rooms().setEndedPositionFinder(this::findLastEndedPosition);
     }
@@ -252,9 +250,21 @@ public final class Accounts {
         return statesByUser.containsKey(userId);
     }
 
+    /** Returns whether {@code userId} has no account on this disk, but the server log can still return one. */
+    public boolean mayLackUser(String userId) {
+        return !hasUser(userId) && accounts.isUnknown(userId);
+    }
+
+    /** Throws a 503 if {@link #mayLackUser}. */
+    public void requireKnownUser(String userId) {
+        if (mayLackUser(userId)) {
+            throw ClientErrors.createCatchingUpError("accounts", "retry later");
+        }
+    }
+
     /** Returns whether a replica may hold a password of {@code userId} that this disk has lost with its account. */
     boolean isAbsentOrWithheld(String userId) {
-        return !hasUser(userId) || accounts.isWithheld(context.gateway().getReplicatedStore(), userId);
+        return !hasUser(userId) || accounts.isWithheld(userId);
     }
 
     public static boolean hasValidLocalpart(String userId) {
@@ -262,7 +272,7 @@ public final class Accounts {
                 && LOCALPART.matcher(userId.substring(1, userId.indexOf(':'))).matches();
     }
 
-    String toUserId(String localpart) {
+    public String toUserId(String localpart) {
         String lowerCase = localpart.toLowerCase(Locale.ROOT);
         String userId = "@" + lowerCase + ":" + context.serverName();
         if (!LOCALPART.matcher(lowerCase).matches() || !Identifiers.isUserId(userId)) {
@@ -319,7 +329,7 @@ public final class Accounts {
     /** Stores the row that a device needs. It ends the lock of an account without a password, whose holder is the service. */
     void prepareServiceLogin(String userId) {
         ObjectNode account = getAccount(userId);
-        if (!accounts.contains(userId) || (isLocked(userId) && !account.has(AccountMerge.PASSWORD_HASH))) {
+        if (!accounts.containsLocal(userId) || (isLocked(userId) && !account.has(AccountMerge.PASSWORD_HASH))) {
             Devices.replaceLoginEpoch(account);
             storeAccount(account.without(AccountMerge.LOCKED), null);
         } else if (isLocked(userId)) {
@@ -390,7 +400,7 @@ public final class Accounts {
     }
 
     private @Nullable JsonNode findPasswordHash(String userId) {
-        ObjectNode account = accounts.find(userId);
+        ObjectNode account = accounts.findLocal(userId);
         return account == null ? null : account.get(AccountMerge.PASSWORD_HASH);
     }
 
@@ -401,7 +411,7 @@ public final class Accounts {
     }
 
     private ObjectNode getAccount(String userId) {
-        return Objects.requireNonNullElseGet(accounts.find(userId), () -> createAccount(userId));
+        return Objects.requireNonNullElseGet(accounts.findLocal(userId), () -> createAccount(userId));
     }
 
     private static ObjectNode createAccount(String userId) {
@@ -410,6 +420,7 @@ public final class Accounts {
 
     public String getExistingUserId(String localpart) {
         String userId = toUserId(localpart);
+        requireKnownUser(userId);
         if (!hasUser(userId)) {
             throw MatrixException.createNotFoundError("user " + userId + " does not exist");
         }

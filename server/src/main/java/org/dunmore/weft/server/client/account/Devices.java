@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.store.Table;
@@ -17,8 +18,8 @@ import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +45,9 @@ public final class Devices {
     private static final int TOKEN_BYTES = 24;
     private static final int DEVICE_ID_BYTES = 6;
 
-    private final JsonTable devices;
-    private final JsonTable tokens;
-    private final JsonTable accounts;
+    private final ReplicatedTable devices;
+    private final ReplicatedTable tokens;
+    private final ReplicatedTable accounts;
     private final RoomGateway gateway;
     private final ServerLogGate serverLog;
     private final SecureRandom random = new SecureRandom();
@@ -57,12 +58,12 @@ public final class Devices {
     public Devices(ServerContext context) {
         gateway = context.gateway();
         serverLog = gateway.getServerLog();
-        devices = new JsonTable(context.store(), Table.DEVICES);
-        tokens = new JsonTable(context.store(), Table.ACCESS_TOKENS);
-        accounts = new JsonTable(context.store(), Table.ACCOUNTS);
-        devices.setResolver(gateway.getReplicatedStore(), (preferred, _, _) -> preferred);
-        for (JsonTable table : List.of(devices, tokens, accounts)) {
-            table.addReturnListener(gateway.getReplicatedStore(), _ -> sessionsByTokenHash.clear());
+        devices = new ReplicatedTable(context, Table.DEVICES);
+        tokens = new ReplicatedTable(context, Table.ACCESS_TOKENS);
+        accounts = new ReplicatedTable(context, Table.ACCOUNTS);
+        devices.setResolver((preferred, _, _) -> preferred);
+        for (ReplicatedTable table : List.of(devices, tokens, accounts)) {
+            table.addReturnListener(_ -> sessionsByTokenHash.clear());
         }
     }
 
@@ -87,15 +88,21 @@ public final class Devices {
         return session;
     }
 
-    /** Throws a 503 if a locked log may revoke credentials of {@code userId}. A grant under the current key follows that log. */
+    /** Throws a 503 unless {@link #hasKnownCredentials}. */
     void requireKnownCredentials(String userId) {
-        if (serverLog.awaitsRecoveryKey()) {
-            ObjectNode account = accounts.find(userId);
-            if (account == null || account.path(AccountMerge.GRANT_LOG_ID).longValue(0) != getLogId()) {
-                throw ClientErrors.createCatchingUpError(
-                        "logins", "retry later; the server's operator must run \"weft key recover\"");
-            }
+        if (!hasKnownCredentials(userId)) {
+            throw ClientErrors.createCatchingUpError(
+                    "logins", "retry later; the server's operator must run \"weft key recover\"");
         }
+    }
+
+    /** Returns false if a locked log may revoke credentials of {@code userId}. A grant under the current key follows that log. */
+    public boolean hasKnownCredentials(String userId) {
+        if (!serverLog.awaitsRecoveryKey()) {
+            return true;
+        }
+        ObjectNode account = accounts.findLocal(userId);
+        return account != null && account.path(AccountMerge.GRANT_LOG_ID).longValue(0) == getLogId();
     }
 
     long getLogId() {
@@ -115,10 +122,10 @@ public final class Devices {
         return new Session(userId, deviceId, token.get("number").longValue(), tokenHash, null);
     }
 
-    private ObjectNode getSessionRow(JsonTable table, String... key) {
-        ObjectNode row = table.find(key);
+    private ObjectNode getSessionRow(ReplicatedTable table, String... key) {
+        ObjectNode row = table.findLocal(key);
         if (row == null) {
-            throw createTokenError(!gateway.getReplicatedStore().hasDeletion(table.encodeKey(key)));
+            throw createTokenError(!table.hasDeletion(key));
         }
         return row;
     }
@@ -140,10 +147,10 @@ public final class Devices {
     /** Issues a token, which replaces that of an existing device, and returns the body of a login response. */
     ObjectNode logIn(String userId, DeviceOptions options) {
         String deviceId = Objects.requireNonNullElseGet(options.deviceId(), () -> Secrets.createToken(DEVICE_ID_BYTES));
-        List<ObjectNode> existing = devices.list(userId);
+        List<ObjectNode> existing = devices.listLocal(userId);
         long loginNumber =
                 1 + existing.stream().mapToLong(Devices::getLoginNumber).max().orElse(0);
-        ObjectNode device = devices.find(userId, deviceId);
+        ObjectNode device = devices.findLocal(userId, deviceId);
         if (device != null) {
             revokeToken(device);
         } else {
@@ -155,7 +162,7 @@ public final class Devices {
         }
         String accessToken = Secrets.createToken(TOKEN_BYTES);
         String tokenHash = Secrets.hashToken(accessToken);
-        device.put(LOGIN_EPOCH, getLoginEpoch(requireNonNull(accounts.find(userId))));
+        device.put(LOGIN_EPOCH, getLoginEpoch(requireNonNull(accounts.findLocal(userId))));
         devices.put(device.put("token_hash", tokenHash).put("login_number", loginNumber), userId, deviceId);
         ObjectNode identity = JsonFields.createObject().put("user_id", userId).put("device_id", deviceId);
         tokens.put(identity.deepCopy().set("number", device.get("number")), tokenHash);
@@ -172,6 +179,13 @@ public final class Devices {
         deletionListener = deletionListener.andThen(listener);
     }
 
+    /** Registers a callback for each user of whom the server log has changed the account or a device. */
+    public void addReturnListener(Consumer<String> listener) {
+        for (ReplicatedTable table : List.of(devices, accounts)) {
+            table.addReturnListener(key -> listener.accept(key[0]));
+        }
+    }
+
     public List<String> listDeviceIds(String userId) {
         return listValidDevices(userId).stream()
                 .map(device -> device.get("device_id").stringValue())
@@ -180,16 +194,26 @@ public final class Devices {
 
     /** Returns {@link Session#deviceNumber}, or null unless the device is logged in. */
     public @Nullable Long findDeviceNumber(String userId, String deviceId) {
-        ObjectNode device = devices.find(userId, deviceId);
-        return device != null && isValid(device, accounts.find(userId))
+        ObjectNode device = devices.findLocal(userId, deviceId);
+        return device != null && isValid(device, accounts.findLocal(userId))
                 ? device.get("number").longValue()
                 : null;
     }
 
     /** Returns whether the server log can still return this device. */
     public boolean mayLackDevice(String userId, String deviceId) {
-        return serverLog.mayLackRows()
-                && !gateway.getReplicatedStore().hasDeletion(devices.encodeKey(userId, deviceId));
+        return devices.isUnknown(userId, deviceId);
+    }
+
+    /** Returns whether this disk records the end of the device's login, as opposed to knowing nothing of it. */
+    public boolean isLoggedOut(String userId, String deviceId) {
+        ObjectNode device = devices.findLocal(userId, deviceId);
+        ObjectNode account = accounts.findLocal(userId);
+        if (device == null) {
+            return devices.hasDeletion(userId, deviceId)
+                    || (account != null && AccountState.readFrom(account) != AccountState.ACTIVE);
+        }
+        return account != null && !isValid(device, account);
     }
 
     /** Deletes a device that lacks a row, unless the server log can still return that. Returns the error for its request. */
@@ -202,7 +226,7 @@ public final class Devices {
     }
 
     public boolean hasDevice(String userId, String deviceId) {
-        return devices.find(userId, deviceId) != null;
+        return devices.findLocal(userId, deviceId) != null;
     }
 
     ObjectNode getDevice(String userId, String deviceId) {
@@ -218,7 +242,7 @@ public final class Devices {
     }
 
     void deleteDevice(String userId, String deviceId) {
-        ObjectNode device = devices.find(userId, deviceId);
+        ObjectNode device = devices.findLocal(userId, deviceId);
         if (device != null) {
             revokeToken(device);
         }
@@ -236,10 +260,10 @@ public final class Devices {
     /** Ends all logins of the user, including unknown ones, except on the valid devices whose ID passes {@code keepsDevice}. */
     void startLoginEpoch(String userId, Predicate<String> keepsDevice) {
         List<ObjectNode> validDevices = listValidDevices(userId);
-        ObjectNode account = requireNonNull(accounts.find(userId));
+        ObjectNode account = requireNonNull(accounts.findLocal(userId));
         replaceLoginEpoch(account);
         accounts.put(account, userId);
-        for (ObjectNode device : devices.list(userId)) {
+        for (ObjectNode device : devices.listLocal(userId)) {
             String deviceId = device.get("device_id").stringValue();
             if (keepsDevice.test(deviceId) && validDevices.contains(device)) {
                 devices.put(device.put(LOGIN_EPOCH, getLoginEpoch(account)), userId, deviceId);
@@ -250,8 +274,8 @@ public final class Devices {
     }
 
     private List<ObjectNode> listValidDevices(String userId) {
-        ObjectNode account = accounts.find(userId);
-        return devices.list(userId).stream()
+        ObjectNode account = accounts.findLocal(userId);
+        return devices.listLocal(userId).stream()
                 .filter(device -> isValid(device, account))
                 .toList();
     }
@@ -272,8 +296,8 @@ public final class Devices {
     }
 
     private ObjectNode getStoredDevice(String userId, String deviceId) {
-        ObjectNode device = devices.find(userId, deviceId);
-        if (device == null || !isValid(device, accounts.find(userId))) {
+        ObjectNode device = devices.findLocal(userId, deviceId);
+        if (device == null || !isValid(device, accounts.findLocal(userId))) {
             throw MatrixException.createNotFoundError("the user has no device with this ID");
         }
         return device;

@@ -12,6 +12,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.http.MatrixException;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -27,7 +28,7 @@ public final class RegistrationTokens {
     private static final long MAX_CLOCK_STEP_MILLIS = 300_000;
 
     private final ServerContext context;
-    private final JsonTable tokens;
+    private final ReplicatedTable tokens;
 
     /** Not replicated, because each sweep rewrites it. */
     private final JsonTable ages;
@@ -36,16 +37,14 @@ public final class RegistrationTokens {
 
     public RegistrationTokens(ServerContext context) {
         this.context = context;
-        tokens = new JsonTable(context.store(), Table.REGISTRATION_TOKENS);
+        tokens = new ReplicatedTable(context, Table.REGISTRATION_TOKENS);
         ages = new JsonTable(context.store(), Table.REGISTRATION_TOKEN_AGES);
-        tokens.setResolver(
-                context.gateway().getReplicatedStore(),
-                (preferred, other, _) -> other.get("remaining_uses").intValue()
-                                < preferred.get("remaining_uses").intValue()
-                        ? other
-                        : preferred);
-        tokens.addReturnListener(context.gateway().getReplicatedStore(), key -> {
-            if (!tokens.contains(key)) {
+        tokens.setResolver((preferred, other, _) -> other.get("remaining_uses").intValue()
+                        < preferred.get("remaining_uses").intValue()
+                ? other
+                : preferred);
+        tokens.addReturnListener(key -> {
+            if (!tokens.containsLocal(key)) {
                 ages.delete(key);
             }
         });
@@ -75,13 +74,13 @@ public final class RegistrationTokens {
     /** Returns whether the token existed. */
     public boolean deleteToken(String token) {
         String tokenHash = Secrets.hashToken(token);
-        boolean existed = tokens.contains(tokenHash);
+        boolean existed = tokens.containsLocal(tokenHash);
         deleteRows(tokenHash);
         return existed;
     }
 
     boolean isValid(String token) {
-        ObjectNode entry = tokens.find(Secrets.hashToken(token));
+        ObjectNode entry = tokens.findLocal(Secrets.hashToken(token));
         if (entry != null && isExpired(Secrets.hashToken(token), entry)) {
             deleteToken(token);
             return false;
@@ -99,7 +98,7 @@ public final class RegistrationTokens {
                         Table.REGISTRATION_TOKENS.createKey(),
                         (key, _) -> tokenHashes.add(new ByteReader(key, 1, key.length).readTrustedString()));
         for (String tokenHash : tokenHashes) {
-            ObjectNode entry = requireNonNull(tokens.find(tokenHash));
+            ObjectNode entry = requireNonNull(tokens.findLocal(tokenHash));
             if (isExpired(tokenHash, entry)) {
                 deleteRows(tokenHash);
             } else {
@@ -140,7 +139,7 @@ public final class RegistrationTokens {
     /** Counts one use of a valid token. */
     void consumeToken(String token) {
         String tokenHash = Secrets.hashToken(token);
-        ObjectNode entry = requireNonNull(tokens.find(tokenHash));
+        ObjectNode entry = requireNonNull(tokens.findLocal(tokenHash));
         int remainingUses = entry.get("remaining_uses").intValue() - 1;
         if (remainingUses == 0) {
             deleteRows(tokenHash);

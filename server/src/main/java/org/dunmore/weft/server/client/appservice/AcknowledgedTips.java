@@ -15,6 +15,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.config.ApplicationService;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
@@ -35,7 +36,7 @@ final class AcknowledgedTips {
     private static final int MAX_TIP_COUNT = 8;
 
     private final ReplicatedStore store;
-    private final JsonTable rows;
+    private final ReplicatedTable rows;
     private final String serverName;
 
     /** The rows are room account data of this owner, which is no user ID, so no client can read them. */
@@ -43,7 +44,7 @@ final class AcknowledgedTips {
 
     AcknowledgedTips(ServerContext context, ApplicationService service) {
         store = context.gateway().getReplicatedStore();
-        rows = new JsonTable(store, Table.ACCOUNT_DATA);
+        rows = new ReplicatedTable(context, Table.ACCOUNT_DATA);
         serverName = context.serverName();
         ownerId = OWNER_PREFIX + service.id();
         store.setResolver(Table.ACCOUNT_DATA, AcknowledgedTips::resolveConflict);
@@ -112,7 +113,7 @@ final class AcknowledgedTips {
     }
 
     private JsonFields readContent(Room room) {
-        ObjectNode row = rows.find(ownerId, room.getId().toString(), TYPE);
+        ObjectNode row = rows.findLocal(ownerId, room.getId().toString(), TYPE);
         return getContent(row == null ? JsonFields.createObject() : row);
     }
 }

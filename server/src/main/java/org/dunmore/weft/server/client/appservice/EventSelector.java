@@ -106,6 +106,11 @@ final class EventSelector {
                 || isReadable.test(event.getPosition());
     }
 
+    /** Returns whether the server log can still return an alias by which the service follows a room. */
+    boolean mayLackAliases() {
+        return !service.aliases().patterns().isEmpty() && serverLog.mayLackRows();
+    }
+
     /** Returns whether an upgrade is about to move the service's first user or alias to {@code room}, whose earlier events then concern it. */
     boolean awaitsMove(Room room) {
         Members members = updateMembers(room);

@@ -6,6 +6,7 @@ import java.util.function.ToIntFunction;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.Retractions;
@@ -109,6 +110,9 @@ final class RoomTransactions {
 
     private @Nullable Transaction readTransaction(Room room) {
         BiPredicate<StoredEvent, EventBody> filter = selector.createFilter(room);
+        if (filter == null && selector.mayLackAliases()) {
+            return null;
+        }
         if (filter == null) {
             logCursors.setPosition(room, room.getLength());
             int retractionCount = context.feed()
@@ -168,6 +172,8 @@ final class RoomTransactions {
                 transaction.addIdInput(event.getId());
                 if (tipPositions.stream().noneMatch(tipPosition -> view.isInPast(event, tipPosition))) {
                     addEvent(event);
+                } else {
+                    retractIfVoid(event);
                 }
             });
             return transaction.setAcknowledgement(() -> {
@@ -203,6 +209,21 @@ final class RoomTransactions {
                     retractionCursors.setPosition(room, endIndex);
                 }
             });
+        }
+
+        /** The service may hold {@code event} from before a data loss, which also took the retractions that it was owed. */
+        private void retractIfVoid(StoredEvent event) {
+            if (event.isAccepted()
+                    && !event.isMerge()
+                    && !event.isState()
+                    && !event.isEvicted()
+                    && !event.getType().equals(EventTypes.REDACTION)
+                    && view.showEvent(event.getPosition(), view.createDependencies()) == null
+                    && filter.test(event, event.getLocalBody())) {
+                transaction.addEvent(
+                        room.getId(),
+                        EventRenderer.renderRetraction(event, event).json());
+            }
         }
 
         private void addEvent(StoredEvent event) {

@@ -6,6 +6,7 @@ import java.net.http.HttpResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -14,11 +15,13 @@ import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.ServiceSessions;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.client.sync.TimelineApi;
 import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.http.MatrixException;
@@ -78,6 +81,17 @@ public final class ServiceApi {
         context.feed().addBatchListener(roomListener);
         context.rooms().addErasureListener((room, _, _) -> roomListener.accept(room));
         context.gateway().addInviteListener(inviteListener);
+        // The events that returned before their room's alias have waited for it.
+        ReplicatedTable aliases = new ReplicatedTable(context, Table.ALIASES);
+        Consumer<String> roomIdListener =
+                roomId -> Optional.ofNullable(context.rooms().findRoom(RoomId.parse(roomId)))
+                        .ifPresent(roomListener);
+        aliases.addReturnListener(key -> Optional.ofNullable(aliases.findLocal(key))
+                .ifPresent(entry -> roomIdListener.accept(entry.get("room_id").stringValue())));
+        new ReplicatedTable(context, Table.ROOM_ALIASES).addReturnListener(key -> roomIdListener.accept(key[0]));
+        context.gateway()
+                .getServerLog()
+                .addCompletionListener(() -> context.rooms().getRooms().forEach(roomListener));
         context.eventLoop().execute(() -> {
             context.rooms().getRooms().forEach(roomListener);
             context.gateway().listInvitedUserIds().forEach(inviteListener);

@@ -2,20 +2,17 @@ package org.dunmore.weft.server.client.common;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
-import org.dunmore.weft.core.serverlog.Conflict;
-import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** JSON objects in one table of the store, under keys that are sequences of strings. */
+/** JSON objects in one table of the store, under keys that are sequences of strings. A table of the server log needs a {@link ReplicatedTable}. */
 public final class JsonTable {
     private final KeyValueStore store;
     private final Table table;
@@ -64,43 +61,6 @@ public final class JsonTable {
         if (count[0] >= maxCount) {
             throw MatrixException.createTooLargeError("the limit of " + maxCount + " " + description + " is reached");
         }
-    }
-
-    /** Registers a callback for the key of each row that the server log has changed or deleted. */
-    public void addReturnListener(ReplicatedStore log, Consumer<String[]> listener) {
-        log.addListener(table, key -> listener.accept(decodeKey(key)));
-    }
-
-    /** See {@link org.dunmore.weft.core.serverlog.WithheldRows#addSubstitutes}. A destroyed value is passed as an empty object. */
-    public void addSubstitutes(ReplicatedStore log, BiFunction<String[], ObjectNode, ObjectNode> factory) {
-        log.getWithheldRows()
-                .addSubstitutes(
-                        table,
-                        (key, value) -> JsonFields.serializeValue(factory.apply(
-                                decodeKey(key), value == null ? JsonFields.createObject() : decodeValue(value))));
-    }
-
-    /** Returns whether the row may be outdated after damage, so that the table has a substitute or nothing. */
-    public boolean isWithheld(ReplicatedStore log, String... key) {
-        return log.getWithheldRows().containsKey(encodeKey(key));
-    }
-
-    /** Lets a deletion win over a concurrent value, and {@code merger} decide between two values. */
-    public void setResolver(ReplicatedStore log, Merger merger) {
-        log.setResolver(table, conflict -> {
-            byte[] preferred = conflict.preferred();
-            byte[] other = conflict.other();
-            return (preferred == null || other == null)
-                    ? null
-                    : JsonFields.serializeValue(
-                            merger.mergeValues(decodeValue(preferred), decodeValue(other), conflict.authored()));
-        });
-    }
-
-    /** Merges the two values of a {@link Conflict}. */
-    @FunctionalInterface
-    public interface Merger {
-        ObjectNode mergeValues(ObjectNode preferred, ObjectNode other, boolean authored);
     }
 
     public static String[] decodeKey(byte[] key) {

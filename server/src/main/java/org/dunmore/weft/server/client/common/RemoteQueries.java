@@ -65,7 +65,10 @@ public final class RemoteQueries {
                 .thenApply(result -> {
                     if (result != null && result.has("errcode")) {
                         throw result.get("errcode").stringValue("").equals("M_UNKNOWN")
-                                ? new MatrixException(502, "M_UNKNOWN", serverName + " failed to look up the " + type)
+                                ? new MatrixException(
+                                        502,
+                                        "M_UNKNOWN",
+                                        serverName + " failed to look up the " + type + "; retry later")
                                 : MatrixException.createNotFoundError(serverName + " has no such " + type);
                     }
                     try {
@@ -124,7 +127,9 @@ public final class RemoteQueries {
         try {
             return runQuery(origin, Objects.requireNonNullElseGet(Json.parseObject(request), JsonFields::createObject));
         } catch (MatrixException e) {
-            return JsonFields.createObject().put("errcode", e.getErrorCode());
+            // Every release takes any other code for a final denial.
+            return JsonFields.createObject()
+                    .put("errcode", e.getErrorCode().equals(ClientErrors.CATCHING_UP) ? "M_UNKNOWN" : e.getErrorCode());
         }
     }
 

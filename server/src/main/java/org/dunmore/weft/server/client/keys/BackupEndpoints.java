@@ -16,7 +16,7 @@ import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.client.keys.BackupKeys.Backup;
 import org.dunmore.weft.server.http.MatrixException;
@@ -40,12 +40,12 @@ final class BackupEndpoints {
     private static final List<String> CHILD_PROPERTIES = List.of("rooms", "sessions");
 
     private final ServerContext context;
-    private final JsonTable versions;
+    private final ReplicatedTable versions;
     private final BackupKeys keys;
 
     BackupEndpoints(ServerContext context) {
         this.context = context;
-        versions = new JsonTable(context.store(), Table.BACKUP_VERSIONS);
+        versions = new ReplicatedTable(context, Table.BACKUP_VERSIONS);
         keys = new BackupKeys(context);
     }
 
@@ -179,12 +179,12 @@ final class BackupEndpoints {
     }
 
     private Stream<Backup> streamBackups(Session session) {
-        return versions.list(session.userId()).stream()
+        return versions.listLocal(session.userId()).stream()
                 .map(row -> new Backup(session.userId(), row.get(VERSION).stringValue()));
     }
 
     private ObjectNode readVersion(Backup backup) {
-        return requireNonNull(versions.find(backup.userId(), backup.version()));
+        return requireNonNull(versions.findLocal(backup.userId(), backup.version()));
     }
 
     private ObjectNode renderSummary(Backup backup) {

@@ -7,12 +7,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.LoginEndpoints;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -30,13 +30,13 @@ final class CrossSigning {
     private final DeviceListChanges changes;
 
     /** By signer and signed user, that user's master key with only the signer's signature. */
-    private final JsonTable signedMasterKeys;
+    private final ReplicatedTable signedMasterKeys;
 
-    CrossSigning(KeyValueStore store, LocalKeys localKeys, LoginEndpoints logins, DeviceListChanges changes) {
+    CrossSigning(ServerContext context, LocalKeys localKeys, LoginEndpoints logins, DeviceListChanges changes) {
         this.localKeys = localKeys;
         this.logins = logins;
         this.changes = changes;
-        signedMasterKeys = new JsonTable(store, Table.SIGNED_MASTER_KEYS);
+        signedMasterKeys = new ReplicatedTable(context, Table.SIGNED_MASTER_KEYS);
     }
 
     /** Only a change of existing keys needs the password. */
@@ -119,7 +119,7 @@ final class CrossSigning {
 
     /** Adds the signature that {@code signerId} has made on {@code masterKey} of {@code userId}, if any. */
     void addPrivateSignature(String signerId, String userId, ObjectNode masterKey) {
-        ObjectNode signedKey = signedMasterKeys.find(signerId, userId);
+        ObjectNode signedKey = signedMasterKeys.findLocal(signerId, userId);
         if (signedKey != null && hasSameContent(signedKey, masterKey)) {
             SignedJson.openSignatures(masterKey, signerId).setAll(SignedJson.openSignatures(signedKey, signerId));
         }
@@ -156,7 +156,7 @@ final class CrossSigning {
         JsonFields.requireSize("the master key", JsonFields.serializeValue(signedKey), LocalKeys.MAX_KEY_BYTES);
         SignedJson.openSignatures(signedKey, signerId)
                 .setAll(requireSignatures(key, signerId, localKeys.getPublicKeys(signerId, KeyUsage.USER_SIGNING)));
-        if (!signedMasterKeys.contains(signerId, userId)) {
+        if (!signedMasterKeys.containsLocal(signerId, userId)) {
             signedMasterKeys.requireCountBelow(MAX_SIGNED_USERS, "verified users", signerId);
         }
         signedMasterKeys.put(signedKey, signerId, userId);

@@ -50,6 +50,11 @@ record KeyMailboxHandler(
     }
 
     @Override
+    public boolean acceptsPayloads(String origin) {
+        return messages.hasQuota(origin);
+    }
+
+    @Override
     public void deliverPayload(String origin, byte[] payload) {
         messages.deliverPayload(origin, payload);
     }

@@ -67,6 +67,7 @@ final class KeyQueries {
         UserKeys keys = localKeys.getUserKeys(userId);
         if (published != null) {
             keys.applyPatch(new JsonFields(published.object()));
+            localKeys.removeLoggedOutDevices(userId, keys);
         }
         return keys;
     }

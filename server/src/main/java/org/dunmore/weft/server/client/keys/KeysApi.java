@@ -34,7 +34,7 @@ public final class KeysApi {
         DeviceListChanges changes = new DeviceListChanges(rooms, userWaker);
         LocalKeys localKeys = new LocalKeys(context, devices);
         OneTimeKeys oneTimeKeys = new OneTimeKeys(context, localKeys, runId);
-        CrossSigning crossSigning = new CrossSigning(context.store(), localKeys, logins, changes);
+        CrossSigning crossSigning = new CrossSigning(context, localKeys, logins, changes);
         RemoteKeys remoteKeys = new RemoteKeys(context, remoteQueries);
         KeyQueries queries = new KeyQueries(context, localKeys, remoteKeys, oneTimeKeys, crossSigning);
         DeviceInboxes inboxes = new DeviceInboxes(context, userWaker);

@@ -14,6 +14,7 @@ import org.dunmore.weft.server.client.account.Devices;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -34,8 +35,8 @@ final class LocalKeys {
 
     private final ServerContext context;
     private final Devices devices;
-    private final JsonTable deviceRows;
-    private final JsonTable crossSigningKeys;
+    private final ReplicatedTable deviceRows;
+    private final ReplicatedTable crossSigningKeys;
 
     /** By user, the names of the keys that have changed since the last published record. */
     private final JsonTable changedNames;
@@ -45,12 +46,11 @@ final class LocalKeys {
     LocalKeys(ServerContext context, Devices devices) {
         this.context = context;
         this.devices = devices;
-        deviceRows = new JsonTable(context.store(), Table.DEVICE_KEYS);
-        crossSigningKeys = new JsonTable(context.store(), Table.CROSS_SIGNING_KEYS);
+        deviceRows = new ReplicatedTable(context, Table.DEVICE_KEYS);
+        crossSigningKeys = new ReplicatedTable(context, Table.CROSS_SIGNING_KEYS);
         changedNames = new JsonTable(context.store(), Table.KEY_CHANGES);
         for (Table table : List.of(Table.DEVICE_KEYS, Table.CROSS_SIGNING_KEYS, Table.DEVICES, Table.ACCOUNTS)) {
-            new JsonTable(context.store(), table)
-                    .addReturnListener(context.gateway().getReplicatedStore(), key -> changeListener.accept(key[0]));
+            new ReplicatedTable(context, table).addReturnListener(key -> changeListener.accept(key[0]));
         }
     }
 
@@ -70,7 +70,7 @@ final class LocalKeys {
 
     UserKeys getUserKeys(String userId) {
         ObjectNode keys = JsonFields.createObject();
-        for (ObjectNode row : deviceRows.list(userId)) {
+        for (ObjectNode row : deviceRows.listLocal(userId)) {
             String deviceId = row.get(UserKeys.DEVICE_KEYS).get("device_id").stringValue();
             if (isCurrent(new DeviceAddress(userId, deviceId), row)) {
                 row.retain(UserKeys.DEVICE_KEYS, UserKeys.FALLBACK_KEYS)
@@ -85,6 +85,11 @@ final class LocalKeys {
             }
         }
         return new UserKeys(keys);
+    }
+
+    /** Removes from {@code keys}, which may come from an outdated record, the devices whose logout this disk knows. */
+    void removeLoggedOutDevices(String userId, UserKeys keys) {
+        keys.removeDevices(deviceId -> devices.isLoggedOut(userId, deviceId));
     }
 
     UserKeys createPatch(String userId) {
@@ -120,7 +125,7 @@ final class LocalKeys {
     }
 
     void deleteDeviceKeys(DeviceAddress device) {
-        if (deviceRows.contains(device.toKey())) {
+        if (deviceRows.containsLocal(device.toKey())) {
             deviceRows.delete(device.toKey());
             recordChange(device.userId(), CHANGED_DEVICES, device.deviceId());
         }
@@ -157,7 +162,7 @@ final class LocalKeys {
 
     @Nullable
     ObjectNode findCrossSigningKey(String userId, KeyUsage usage) {
-        return crossSigningKeys.find(userId, usage.getJsonValue());
+        return crossSigningKeys.findLocal(userId, usage.getJsonValue());
     }
 
     /** Returns the property {@code keys} of a cross-signing key, or an empty object. */
@@ -177,7 +182,7 @@ final class LocalKeys {
     }
 
     private @Nullable ObjectNode findRow(DeviceAddress device) {
-        ObjectNode row = deviceRows.find(device.toKey());
+        ObjectNode row = deviceRows.findLocal(device.toKey());
         return row != null && isCurrent(device, row) ? row : null;
     }
 
@@ -198,7 +203,7 @@ final class LocalKeys {
         List<String> previousNames = row.getStrings(section);
         ArrayNode names = row.object().putArray(section).add(name);
         previousNames.stream().filter(previous -> !previous.equals(name)).forEach(previous -> {
-            if (names.size() < MAX_DELETIONS_PER_PATCH || deviceRows.contains(userId, previous)) {
+            if (names.size() < MAX_DELETIONS_PER_PATCH || deviceRows.containsLocal(userId, previous)) {
                 names.add(previous);
             }
         });

@@ -10,6 +10,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -39,7 +40,7 @@ final class OneTimeKeys {
     private final LocalKeys localKeys;
     private final long runId;
     private final JsonTable pools;
-    private final JsonTable claims;
+    private final ReplicatedTable claims;
     private Consumer<String> changeListener = _ -> {};
 
     OneTimeKeys(ServerContext context, LocalKeys localKeys, long runId) {
@@ -47,8 +48,8 @@ final class OneTimeKeys {
         this.localKeys = localKeys;
         this.runId = runId;
         pools = new JsonTable(context.store(), Table.ONE_TIME_KEYS);
-        claims = new JsonTable(context.store(), Table.KEY_CLAIMS);
-        claims.addReturnListener(context.gateway().getReplicatedStore(), key -> changeListener.accept(key[0]));
+        claims = new ReplicatedTable(context, Table.KEY_CLAIMS);
+        claims.addReturnListener(key -> changeListener.accept(key[0]));
         if (context.gateway().getRecovery().isLossSuspected()) {
             context.store().streamKeys(Table.ONE_TIME_KEYS.createKey()).forEach(context.store()::delete);
         }
@@ -146,7 +147,7 @@ final class OneTimeKeys {
 
     /** Returns the hashes of the last claimed keys, newest first. */
     private List<String> listClaimedHashes(DeviceAddress device) {
-        ObjectNode row = claims.find(device.toKey());
+        ObjectNode row = claims.findLocal(device.toKey());
         return row == null ? List.of() : new JsonFields(row).getStrings(CLAIMED_HASHES);
     }
 

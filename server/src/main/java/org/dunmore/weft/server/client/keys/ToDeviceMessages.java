@@ -22,6 +22,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.http.MatrixException;
@@ -41,7 +42,13 @@ final class ToDeviceMessages {
     private static final int MAX_PAYLOAD_BYTES = 16 << 10;
 
     private static final int MAX_MESSAGES_PER_PAYLOAD = 16;
-    private static final int MAX_UNKNOWN_DEVICE_BYTES = 4 << 20;
+
+    /** What one source may send to devices that can still return. After a loss, its server repeats up to 8 MiB. */
+    private static final int MAX_UNKNOWN_DEVICE_BYTES = 16 << 20;
+
+    /** A shorter message counts as this long, which limits the number of rows. */
+    private static final int MIN_MESSAGE_BYTES = 256;
+
     private static final String TRANSACTION_HASHES = "hashes";
     private static final String ALL_DEVICES = "*";
 
@@ -49,6 +56,7 @@ final class ToDeviceMessages {
     private final SessionRouter routes;
     private final Devices devices;
     private final DeviceInboxes inboxes;
+    private final DeferredWildcards wildcards;
     private final JsonTable transactions;
     private final Map<String, Long> unknownDeviceBytes = new HashMap<>();
 
@@ -59,6 +67,8 @@ final class ToDeviceMessages {
         this.routes = routes;
         this.devices = devices;
         this.inboxes = inboxes;
+        wildcards = new DeferredWildcards(context, devices, inboxes);
+        context.gateway().getServerLog().addCompletionListener(unknownDeviceBytes::clear);
         transactions = new JsonTable(context.store(), Table.TO_DEVICE_TRANSACTIONS);
     }
 
@@ -83,6 +93,12 @@ final class ToDeviceMessages {
 
     void deleteTransactions(DeviceAddress device) {
         transactions.delete(device.toKey());
+    }
+
+    /** Returns false while further messages of {@code source}, a server or a local user, must wait for the server log. */
+    boolean hasQuota(String source) {
+        return unknownDeviceBytes.getOrDefault(source, 0L) < MAX_UNKNOWN_DEVICE_BYTES
+                || !context.gateway().getServerLog().mayLackRows();
     }
 
     /** Stores the messages of a payload from {@code origin}. Throws {@link MalformedDataException}. */
@@ -112,6 +128,9 @@ final class ToDeviceMessages {
                         Collectors.toList()));
         List<DeviceMessage> localMessages =
                 Objects.requireNonNullElse(messagesByServer.remove(context.serverName()), List.of());
+        if (!hasQuota(senderId) && localMessages.stream().anyMatch(message -> mayLackDevice(message.recipient))) {
+            throw ClientErrors.createCatchingUpError("devices", "retry later");
+        }
         messagesByServer.forEach((destination, remoteMessages) -> requireQueue(senderId, destination, remoteMessages));
         localMessages.forEach(message -> deliverMessage(senderId, senderId, type, message));
         messagesByServer.forEach(
@@ -151,21 +170,28 @@ final class ToDeviceMessages {
                 .put("sender", senderId)
                 .put("type", type)
                 .set("content", message.content));
-        String userId = message.recipient.userId();
-        if (message.recipient.deviceId().equals(ALL_DEVICES)) {
-            devices.listDeviceIds(userId)
-                    .forEach(deviceId -> inboxes.addMessage(new DeviceAddress(userId, deviceId), source, event));
-        } else if (admitMessage(source, message.recipient, event)) {
-            inboxes.addMessage(message.recipient, source, event);
+        DeviceAddress recipient = message.recipient;
+        boolean mayLackDevice = mayLackDevice(recipient);
+        if (mayLackDevice) {
+            unknownDeviceBytes.merge(source, (long) Math.max(MIN_MESSAGE_BYTES, event.length), Long::sum);
+        }
+        if (recipient.deviceId().equals(ALL_DEVICES)) {
+            List<String> deviceIds = devices.listDeviceIds(recipient.userId());
+            deviceIds.forEach(
+                    deviceId -> inboxes.addMessage(new DeviceAddress(recipient.userId(), deviceId), source, event));
+            if (mayLackDevice) {
+                wildcards.addMessage(recipient.userId(), deviceIds, source, event);
+            }
+        } else if (mayLackDevice || devices.hasDevice(recipient.userId(), recipient.deviceId())) {
+            inboxes.addMessage(recipient, source, event);
         }
     }
 
-    /** Returns whether {@code device} exists, or can still return from the server log and {@code source} is within its quota. */
-    private boolean admitMessage(String source, DeviceAddress device, byte[] event) {
-        return devices.hasDevice(device.userId(), device.deviceId())
-                || (devices.mayLackDevice(device.userId(), device.deviceId())
-                        && unknownDeviceBytes.merge(source, (long) event.length, Long::sum)
-                                <= MAX_UNKNOWN_DEVICE_BYTES);
+    /** Returns whether the server log can still return a device that {@code recipient} names. */
+    private boolean mayLackDevice(DeviceAddress recipient) {
+        return recipient.deviceId().equals(ALL_DEVICES)
+                ? context.gateway().getServerLog().mayLackRows()
+                : devices.mayLackDevice(recipient.userId(), recipient.deviceId());
     }
 
     private static List<DeviceMessage> parseMessages(JsonFields contentsByUser) {

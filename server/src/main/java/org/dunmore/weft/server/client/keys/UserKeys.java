@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.keys;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -45,6 +46,16 @@ record UserKeys(ObjectNode object) {
                                         .removeNulls()
                                 : value));
         object.removeNulls();
+    }
+
+    /** Removes the keys of each device whose ID passes {@code filter}. */
+    void removeDevices(Predicate<String> filter) {
+        for (String section : DEVICE_SECTIONS) {
+            if (object.get(section) instanceof ObjectNode keysByDevice) {
+                keysByDevice.remove(
+                        keysByDevice.propertyNames().stream().filter(filter).toList());
+            }
+        }
     }
 
     JsonNode getDeviceKeys() {

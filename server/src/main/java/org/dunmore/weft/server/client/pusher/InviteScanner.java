@@ -46,7 +46,9 @@ final class InviteScanner {
     }
 
     private void scanInvites(String userId) {
-        if (context.commitGate().isStorageAvailable()) {
+        // A pusher can return from the server log before its device does.
+        if (context.commitGate().isStorageAvailable()
+                && !pushers.listPushers(userId).isEmpty()) {
             queueInvites(userId, Map.of());
         }
     }
@@ -64,7 +66,7 @@ final class InviteScanner {
         }
         invites.forEach((eventId, roomId) -> {
             if (!pushedIds.remove(eventId)) {
-                sender.queueEvents(userId, roomId, List.of(), List.of(eventId));
+                sender.queueEvents(userId, _ -> true, roomId, List.of(), List.of(eventId));
             }
         });
         Stream.concat(invites.keySet().stream(), pushedIds.stream().limit(MAX_EARLIER_INVITES))

@@ -35,7 +35,7 @@ public final class PushApi {
                         "push",
                         new PushScanner(
                                 timeline,
-                                context.gateway().getServerLog(),
+                                context,
                                 pushers,
                                 sender,
                                 invites,

@@ -1,18 +1,29 @@
 package org.dunmore.weft.server.client.pusher;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
+import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.common.WorkQueue;
 import org.dunmore.weft.server.client.push.PushEvent;
@@ -33,9 +44,16 @@ final class PushScanner implements FeedConsumer {
     private final InviteScanner invites;
     private final RoomGaps gaps;
     private final LiveEvents liveEvents;
+    private final PusherCursors cursors;
     private final SkippedEvents skippedEvents;
     private final Function<Room, MessageIndex> messageIndexes;
     private final Map<RoomId, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
+
+    /** The rooms whose cursor waits for lost pushers, with the length up to which all present pushers are served. */
+    private final Map<RoomId, Integer> idleLengthsByRoom = new HashMap<>();
+
+    /** The users for whom a scan runs, and which of their pushers get its result. */
+    private record Audience(List<String> userIds, Predicate<Pusher.Key> pusherFilter) {}
 
     /**
      * @param userIds the joined or invited users who have a pusher
@@ -45,7 +63,7 @@ final class PushScanner implements FeedConsumer {
 
     PushScanner(
             TimelineServices timeline,
-            ServerLogGate serverLog,
+            ServerContext context,
             Pushers pushers,
             PushSender sender,
             InviteScanner invites,
@@ -55,41 +73,88 @@ final class PushScanner implements FeedConsumer {
         this.messageIndexes = messageIndexes;
         this.skippedEvents = skippedEvents;
         this.timeline = timeline;
-        this.serverLog = serverLog;
+        serverLog = context.gateway().getServerLog();
+        cursors = new PusherCursors(context.store());
         this.pushers = pushers;
         this.sender = sender;
         this.invites = invites;
         this.gaps = gaps;
         liveEvents = new LiveEvents(timeline.rooms());
-        pushers.addChangeListener(_ -> membersByRoom.clear());
-        timeline.rooms().addDeletionListener(room -> membersByRoom.remove(room.getId()));
+        pushers.addChangeListener(_ -> {
+            membersByRoom.clear();
+            idleLengthsByRoom.clear();
+        });
+        timeline.rooms().addDeletionListener(room -> {
+            membersByRoom.remove(room.getId());
+            idleLengthsByRoom.remove(room.getId());
+        });
     }
 
     @Override
     public int consumeEvents(Room room, int startPosition, int endPosition) {
-        Members members = updateMembers(room, startPosition);
-        List<String> userIds = members.userIds;
-        // After a data loss a room can return before its members' pushers. A long wait delays no pusher that has
-        // returned.
-        if (!serverLog.areRowsReady() || (userIds.isEmpty() && serverLog.mayLackRows())) {
+        if (Objects.equals(idleLengthsByRoom.get(room.getId()), endPosition) && serverLog.mayLackRows()) {
             return startPosition;
         }
-        if (userIds.isEmpty()) {
+        idleLengthsByRoom.remove(room.getId());
+        Members members = updateMembers(room, startPosition);
+        if (!serverLog.areRowsReady() || !scanSkippedEvents(room, members.returnedIds, startPosition)) {
+            return startPosition;
+        }
+        Map<Pusher.Key, Integer> positions = cursors.readPositions(room);
+        return positions.isEmpty() && !serverLog.mayLackRows()
+                ? scanNewEvents(room, new Audience(members.userIds, _ -> true), startPosition, endPosition)
+                : scanAhead(room, members.userIds, positions, startPosition, endPosition);
+    }
+
+    /** Scans a slice for each pusher from its own position, and returns the position of the room's cursor. */
+    private int scanAhead(
+            Room room, List<String> userIds, Map<Pusher.Key, Integer> positions, int cursorPosition, int endPosition) {
+        NavigableMap<Integer, Set<Pusher.Key>> groups = userIds.stream()
+                .flatMap(userId -> pushers.listPushers(userId).stream())
+                .map(Pusher::getKey)
+                .collect(Collectors.groupingBy(
+                        key -> Math.max(cursorPosition, positions.getOrDefault(key, 0)),
+                        TreeMap::new,
+                        Collectors.toSet()));
+        int minPosition = endPosition;
+        for (int startPosition : groups.headMap(endPosition).keySet()) {
+            Set<Pusher.Key> keys = requireNonNull(groups.get(startPosition));
+            Audience audience = new Audience(
+                    keys.stream().map(Pusher.Key::userId).distinct().toList(), keys::contains);
+            int position = startPosition == groups.lastKey()
+                    ? scanNewEvents(room, audience, startPosition, endPosition)
+                    : scanSlice(room, audience, startPosition, endPosition, IntSet.of());
+            keys.forEach(key -> positions.put(key, position));
+            minPosition = Math.min(minPosition, position);
+        }
+        int nextPosition = serverLog.mayLackRows() ? cursorPosition : minPosition;
+        positions.values().removeIf(position -> position <= nextPosition);
+        cursors.writePositions(room, positions);
+        if (minPosition == endPosition && nextPosition < endPosition) {
+            idleLengthsByRoom.put(room.getId(), endPosition);
+        }
+        return nextPosition;
+    }
+
+    /** Scans events that no pusher has passed, and returns the next position. */
+    private int scanNewEvents(Room room, Audience audience, int startPosition, int endPosition) {
+        if (audience.userIds.isEmpty()) {
             liveEvents.advanceCursor(room, endPosition);
             return endPosition;
         }
-        if (!scanSkippedEvents(room, members.returnedIds, startPosition)) {
-            return startPosition;
-        }
         liveEvents.advanceCursor(room, startPosition);
         if (gaps.isScanSlow(endPosition - startPosition)) {
-            scanLiveEvents(room, userIds);
+            scanLiveEvents(room, audience);
         }
+        return scanSlice(room, audience, startPosition, endPosition, liveEvents.getNotifiedPositions(room));
+    }
+
+    private int scanSlice(Room room, Audience audience, int startPosition, int endPosition, IntSet notifiedPositions) {
         if (!gaps.admitScan(room, endPosition - startPosition)) {
             return startPosition;
         }
         RoomView view = timeline.views().getView(room);
-        List<Recipient> recipients = createRecipients(view, userIds);
+        List<Recipient> recipients = createRecipients(view, audience.userIds);
         List<Recipient> customRecipients =
                 recipients.stream().filter(Recipient::hasCustomRules).toList();
         int position = Math.clamp(
@@ -112,8 +177,8 @@ final class PushScanner implements FeedConsumer {
         }
         for (Recipient recipient : recipients) {
             recipient.offerLastText(textPositions);
-            recipient.dropHighlights(liveEvents.getNotifiedPositions(room));
-            recipient.queueNotifications(sender, invites);
+            recipient.dropHighlights(notifiedPositions);
+            recipient.queueNotifications(sender, invites, audience.pusherFilter);
         }
         return position;
     }
@@ -134,7 +199,7 @@ final class PushScanner implements FeedConsumer {
                     break;
                 }
             }
-            recipients.getFirst().queueNotifications(sender, invites);
+            recipients.getFirst().queueNotifications(sender, invites, _ -> true);
             if (position < endPosition) {
                 skippedEvents.setStartPosition(room, userId, position);
                 return false;
@@ -145,13 +210,13 @@ final class PushScanner implements FeedConsumer {
     }
 
     /** Queues the highlights among the live events behind a gap. */
-    private void scanLiveEvents(Room room, List<String> userIds) {
+    private void scanLiveEvents(Room room, Audience audience) {
         IntList positions = liveEvents.takePositions(room, MAX_LIVE_EVENTS_PER_SLICE);
         if (positions.isEmpty()) {
             return;
         }
         RoomView view = timeline.views().getView(room);
-        List<Recipient> recipients = createRecipients(view, userIds);
+        List<Recipient> recipients = createRecipients(view, audience.userIds);
         List<Recipient> customRecipients =
                 recipients.stream().filter(Recipient::hasCustomRules).toList();
         long deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
@@ -163,7 +228,7 @@ final class PushScanner implements FeedConsumer {
         liveEvents.returnPositions(room, positions.subList(scannedCount, positions.size()));
         for (Recipient recipient : recipients) {
             liveEvents.getNotifiedPositions(room).addAll(recipient.retainHighlights());
-            recipient.queueNotifications(sender, invites);
+            recipient.queueNotifications(sender, invites, audience.pusherFilter);
         }
     }
 

@@ -56,8 +56,16 @@ final class PushSender {
     }
 
     /** Of {@code otherIds} and the room's pending events that are no highlights, only the last is sent. */
-    void queueEvents(String userId, RoomId roomId, List<String> highlightIds, List<String> otherIds) {
+    void queueEvents(
+            String userId,
+            Predicate<Pusher.Key> pusherFilter,
+            RoomId roomId,
+            List<String> highlightIds,
+            List<String> otherIds) {
         for (Pusher pusher : pushers.listPushers(userId)) {
+            if (!pusherFilter.test(pusher.getKey())) {
+                continue;
+            }
             pending.addEvents(pusher.getKey(), roomId, highlightIds, otherIds);
             SequencedSet<RoomId> roomIds = openQueue(pusher.getKey()).roomIds;
             if (highlightIds.isEmpty()) {
@@ -101,9 +109,13 @@ final class PushSender {
             var _ = context.eventLoop().schedule(turn, delayMillis, TimeUnit.MILLISECONDS);
         }
 
+        private boolean isBlocked() {
+            return !context.commitGate().isStorageAvailable() || !pushers.hasKnownCredentials(key.userId());
+        }
+
         private void awaitGateway() {
             Pusher pusher = pushers.findActivePusher(key);
-            if (!context.commitGate().isStorageAvailable()) {
+            if (isBlocked()) {
                 scheduleTurn(POLL_MILLIS);
             } else if (pusher == null) {
                 pending.deleteEvents(key);
@@ -116,7 +128,7 @@ final class PushSender {
         }
 
         private void sendNextEvent(PushGateway gateway, Pusher pusher) {
-            if (!context.commitGate().isStorageAvailable() || !pusher.equals(pushers.findActivePusher(key))) {
+            if (isBlocked() || !pusher.equals(pushers.findActivePusher(key))) {
                 scheduleTurn(0);
                 return;
             }

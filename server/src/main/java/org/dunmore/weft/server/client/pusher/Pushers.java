@@ -8,9 +8,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.jspecify.annotations.Nullable;
 
 /** The pushers of this server's users. They are in the server log, and each ends with the login that set it. */
@@ -19,20 +20,28 @@ final class Pushers {
     private static final int MAX_PUSHERS_PER_USER = 16;
 
     private final Devices devices;
+    private final ServerLogGate serverLog;
     private final List<String> gatewayUrls;
-    private final JsonTable rows;
+    private final ReplicatedTable rows;
     private final Map<String, List<Pusher>> pushersByUser = new HashMap<>();
     private Consumer<String> changeListener = _ -> {};
 
     Pushers(ServerContext context, Devices devices) {
         this.devices = devices;
+        serverLog = context.gateway().getServerLog();
         gatewayUrls = context.config().client().pushGateways().stream()
                 .map(url -> url + NOTIFY_PATH)
                 .toList();
-        rows = new JsonTable(context.store(), Table.PUSHERS);
-        pushersByUser.putAll(rows.list().stream().map(Pusher::parseRow).collect(Collectors.groupingBy(Pusher::userId)));
-        rows.setResolver(context.gateway().getReplicatedStore(), (preferred, _, _) -> preferred);
-        rows.addReturnListener(context.gateway().getReplicatedStore(), key -> reloadUser(key[0]));
+        rows = new ReplicatedTable(context, Table.PUSHERS);
+        pushersByUser.putAll(
+                rows.listLocal().stream().map(Pusher::parseRow).collect(Collectors.groupingBy(Pusher::userId)));
+        rows.setResolver((preferred, _, _) -> preferred);
+        rows.addReturnListener(key -> reloadUser(key[0]));
+        devices.addReturnListener(userId -> {
+            if (pushersByUser.containsKey(userId)) {
+                changeListener.accept(userId);
+            }
+        });
         devices.addDeletionListener((userId, deviceId) -> pushersByUser.getOrDefault(userId, List.of()).stream()
                 .filter(pusher -> pusher.deviceId().equals(deviceId))
                 .forEach(pusher -> deletePusher(pusher.getKey())));
@@ -40,6 +49,11 @@ final class Pushers {
 
     void addChangeListener(Consumer<String> listener) {
         changeListener = changeListener.andThen(listener);
+    }
+
+    /** Returns false while the user's access tokens would wait too, because the server log may be about to revoke them. */
+    boolean hasKnownCredentials(String userId) {
+        return serverLog.areRowsReady() && devices.hasKnownCredentials(userId);
     }
 
     boolean isAllowedUrl(String url) {
@@ -68,7 +82,7 @@ final class Pushers {
     }
 
     void putPusher(Pusher pusher) {
-        if (!rows.contains(pusher.getKey().toParts())) {
+        if (!rows.containsLocal(pusher.getKey().toParts())) {
             rows.requireCountBelow(MAX_PUSHERS_PER_USER, "pushers for a user", pusher.userId());
         }
         rows.put(pusher.toRow(), pusher.getKey().toParts());
@@ -76,7 +90,7 @@ final class Pushers {
     }
 
     void deletePusher(Pusher.Key key) {
-        if (rows.contains(key.toParts())) {
+        if (rows.containsLocal(key.toParts())) {
             rows.delete(key.toParts());
             reloadUser(key.userId());
         }
@@ -95,7 +109,8 @@ final class Pushers {
     }
 
     private void reloadUser(String userId) {
-        List<Pusher> pushers = rows.list(userId).stream().map(Pusher::parseRow).toList();
+        List<Pusher> pushers =
+                rows.listLocal(userId).stream().map(Pusher::parseRow).toList();
         pushersByUser.compute(userId, (_, _) -> pushers.isEmpty() ? null : pushers);
         changeListener.accept(userId);
     }

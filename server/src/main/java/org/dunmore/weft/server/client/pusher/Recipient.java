@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
@@ -96,7 +97,7 @@ final class Recipient {
         return highlightPositions;
     }
 
-    void queueNotifications(PushSender sender, InviteScanner invites) {
+    void queueNotifications(PushSender sender, InviteScanner invites, Predicate<Pusher.Key> pusherFilter) {
         if (otherPositions.isEmpty() && highlightPositions.isEmpty()) {
             return;
         }
@@ -106,6 +107,7 @@ final class Recipient {
         } else {
             sender.queueEvents(
                     userId,
+                    pusherFilter,
                     view.getRoom().getId(),
                     highlightPositions.intStream().mapToObj(this::getEventId).toList(),
                     otherPositions.intStream().mapToObj(this::getEventId).toList());

@@ -21,9 +21,10 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.appservice.ServiceAliases;
+import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -45,8 +46,8 @@ public final class Aliases {
     private final RoomAccess rooms;
     private final RemoteQueries queries;
     private final ServiceAliases serviceAliases;
-    private final JsonTable aliases;
-    private final JsonTable aliasesByRoom;
+    private final ReplicatedTable aliases;
+    private final ReplicatedTable aliasesByRoom;
     private final KnownAliases knownAliases;
 
     public Aliases(
@@ -59,8 +60,8 @@ public final class Aliases {
         this.context = context;
         this.rooms = rooms;
         this.queries = queries;
-        aliases = new JsonTable(context.store(), Table.ALIASES);
-        aliasesByRoom = new JsonTable(context.store(), Table.ROOM_ALIASES);
+        aliases = new ReplicatedTable(context, Table.ALIASES);
+        aliasesByRoom = new ReplicatedTable(context, Table.ROOM_ALIASES);
         knownAliases = new KnownAliases(context, new UpgradeLinks(context, views));
         queries.addHandler(QUERY_TYPE, query -> answerQuery(requireAlias(query.getString("alias"))));
     }
@@ -81,7 +82,8 @@ public final class Aliases {
         routes.addWriteRoute("DELETE", "/directory/room/{alias}", this::deleteAlias);
         routes.addRoute("GET", "/rooms/{roomId}/aliases", (request, session) -> {
             Room room = rooms.getReadableRoom(RoomAccess.parseRoomId(request), session.userId());
-            return Response.fromJson(Map.of("aliases", listAliases(room.getId())));
+            List<ObjectNode> rows = aliasesByRoom.listOrRetry(room.getId().toString());
+            return Response.fromJson(Map.of("aliases", selectAliases(rows, room.getId())));
         });
     }
 
@@ -138,7 +140,7 @@ public final class Aliases {
         if (!isLocal(requireAlias(alias))) {
             throw MatrixException.createInvalidParameterError("the alias must end with :" + context.serverName());
         }
-        return aliases.contains(alias);
+        return aliases.findOrRetry(alias) != null;
     }
 
     void storeAlias(String alias, RoomId roomId, String creator) {
@@ -162,7 +164,7 @@ public final class Aliases {
         validateAddedAliases(
                 RoomAccess.getStateContent(room, CANONICAL_ALIAS_TYPE, ""),
                 content,
-                alias -> pointsToRoom(alias, room.getId()));
+                alias -> pointsToRoom(aliases.findOrRetry(alias), room.getId()));
     }
 
     /** Like {@link #validateCanonicalAlias}, for a room that will be created with {@code newAlias}. */
@@ -249,7 +251,7 @@ public final class Aliases {
     }
 
     private CompletableFuture<Void> awaitCreation(String alias) {
-        return isLocal(alias) && !aliases.contains(alias)
+        return isLocal(alias) && !aliases.containsLocal(alias)
                 ? serviceAliases.requestAlias(alias)
                 : CompletableFuture.completedFuture(null);
     }
@@ -284,7 +286,7 @@ public final class Aliases {
     }
 
     private ObjectNode getEntry(String alias) {
-        ObjectNode entry = aliases.find(alias);
+        ObjectNode entry = aliases.findOrRetry(alias);
         if (entry == null) {
             throw MatrixException.createNotFoundError("the alias does not exist");
         }
@@ -293,23 +295,30 @@ public final class Aliases {
 
     /** The row of an alias can return from the server log before its room does. */
     private Room getRoom(ObjectNode entry) {
-        Room room = context.rooms().findRoom(RoomId.parse(entry.get("room_id").stringValue()));
+        RoomId roomId = RoomId.parse(entry.get("room_id").stringValue());
+        Room room = context.rooms().findRoom(roomId);
         if (room == null) {
-            throw MatrixException.createNotFoundError("the server does not hold the room of this alias");
+            throw context.gateway().getServerLog().mayLackRows()
+                            || context.gateway().getRecovery().mayLackEvents(roomId)
+                    ? ClientErrors.createCatchingUpError("rooms", "retry later")
+                    : MatrixException.createNotFoundError("the server does not hold the room of this alias");
         }
         return room;
     }
 
     /** Omits the aliases that a concurrent change has pointed to another room. */
     public List<String> listAliases(RoomId roomId) {
-        return aliasesByRoom.list(roomId.toString()).stream()
+        return selectAliases(aliasesByRoom.listLocal(roomId.toString()), roomId);
+    }
+
+    private List<String> selectAliases(List<ObjectNode> rows, RoomId roomId) {
+        return rows.stream()
                 .map(row -> row.get("alias").stringValue())
-                .filter(alias -> pointsToRoom(alias, roomId))
+                .filter(alias -> pointsToRoom(aliases.findLocal(alias), roomId))
                 .toList();
     }
 
-    private boolean pointsToRoom(String alias, RoomId roomId) {
-        ObjectNode entry = aliases.find(alias);
+    private static boolean pointsToRoom(@Nullable ObjectNode entry, RoomId roomId) {
         return entry != null && entry.get("room_id").stringValue().equals(roomId.toString());
     }
 

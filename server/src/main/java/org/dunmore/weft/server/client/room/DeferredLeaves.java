@@ -19,7 +19,7 @@ import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +50,7 @@ final class DeferredLeaves {
     private final ServerContext context;
     private final RoomAccess rooms;
     private final Memberships memberships;
-    private final JsonTable table;
+    private final ReplicatedTable table;
     private final Map<RoomId, RoomLeaves> leavesByRoom = new HashMap<>();
 
     private static final class RoomLeaves {
@@ -67,16 +67,16 @@ final class DeferredLeaves {
         this.context = context;
         this.rooms = rooms;
         this.memberships = memberships;
-        table = new JsonTable(context.store(), Table.DEFERRED_LEAVES);
-        table.list()
+        table = new ReplicatedTable(context, Table.DEFERRED_LEAVES);
+        table.listLocal()
                 .forEach(row -> loadLeave(
                         row.get("user_id").stringValue(), row.get("room_id").stringValue()));
-        table.addReturnListener(context.gateway().getReplicatedStore(), key -> loadLeave(key[0], key[1]));
+        table.addReturnListener(key -> loadLeave(key[0], key[1]));
         var _ = context.eventLoop().scheduleWithFixedDelay(this::checkRooms, 0, CHECK_PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
     private void loadLeave(String userId, String roomId) {
-        ObjectNode row = table.find(userId, roomId);
+        ObjectNode row = table.findLocal(userId, roomId);
         RoomLeaves leaves = getLeaves(RoomId.parse(roomId));
         leaves.checkedFrontier = StateGraph.EMPTY_FRONTIER;
         if (row == null || row.has(CANCELED)) {
@@ -93,7 +93,7 @@ final class DeferredLeaves {
             return;
         }
         JsonFields.requireMaxBytes("reason", Objects.requireNonNullElse(reason, ""), MAX_REASON_BYTES);
-        ObjectNode earlier = table.find(userId, room.getId().toString());
+        ObjectNode earlier = table.findLocal(userId, room.getId().toString());
         storeLeave(
                 room,
                 userId,
@@ -175,7 +175,7 @@ final class DeferredLeaves {
     private void checkRoom(Room room, RoomLeaves leaves) {
         for (String userId : List.copyOf(leaves.userIds)) {
             ObjectNode row =
-                    Objects.requireNonNull(table.find(userId, room.getId().toString()));
+                    Objects.requireNonNull(table.findLocal(userId, room.getId().toString()));
             String reason = row.path("reason").stringValue(null);
             if (row.has(ROOM_LENGTH)) {
                 row = storeLeave(room, userId, row.get(ROOM_LENGTH).intValue(), reason);

@@ -13,7 +13,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -21,10 +21,10 @@ import tools.jackson.databind.node.ObjectNode;
 final class ForgottenRooms {
     private static final String EVENT_ID = "event_id";
 
-    private final JsonTable table;
+    private final ReplicatedTable table;
 
     ForgottenRooms(ServerContext context) {
-        table = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
+        table = new ReplicatedTable(context, Table.FORGOTTEN_ROOMS);
         convertFormat6Rows(context);
     }
 
@@ -62,7 +62,7 @@ final class ForgottenRooms {
         StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
         ObjectNode row = member == null || Memberships.isPresent(member.getMembership())
                 ? null
-                : table.find(userId, room.getId().toString());
+                : table.findLocal(userId, room.getId().toString());
         if (row == null) {
             return false;
         }

@@ -57,7 +57,7 @@ public final class Memberships {
         roomLimit = new RoomLimit(context.rooms(), Runtime.getRuntime().maxMemory());
         new LegacyDeclines(context, rooms).addHandler(queries);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
-        context.gateway().setAccountPredicate(accounts::canBeInvited);
+        context.gateway().setAccountPredicate(userId -> accounts.canBeInvited(userId) || accounts.mayLackUser(userId));
         new DeactivatedMembers(context, accounts, this).startSweeps();
     }
 
@@ -238,6 +238,7 @@ public final class Memberships {
                     "m.federate is false in this room, and user " + userId + " belongs to another server");
         }
         if (isLocal && !accounts.canBeInvited(userId)) {
+            accounts.requireKnownUser(userId);
             throw MatrixException.createInvalidParameterError("user " + userId + " does not exist or is deactivated");
         }
         inviteeServers.requireVersionSupport(userId, version);

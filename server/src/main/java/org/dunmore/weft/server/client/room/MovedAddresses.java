@@ -10,7 +10,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -27,19 +27,19 @@ final class MovedAddresses {
     private final SpaceLinks spaceLinks;
 
     /** What was moved, by the IDs of the room and of its replacement. */
-    private final JsonTable moves;
+    private final ReplicatedTable moves;
 
     MovedAddresses(RoomUpgrades.Services services, UpgradeLinks links) {
         this.services = services;
         this.links = links;
         spaceLinks = new SpaceLinks(services, links);
-        moves = new JsonTable(services.context().store(), Table.MOVED_ADDRESSES);
+        moves = new ReplicatedTable(services.context(), Table.MOVED_ADDRESSES);
     }
 
     void moveAddresses(RoomId roomId, UpgradeLinks.Tombstone tombstone) {
         RoomId successorId = tombstone.successorId();
         ObjectNode move = Objects.requireNonNullElseGet(
-                moves.find(roomId.toString(), successorId.toString()), JsonFields::createObject);
+                moves.findLocal(roomId.toString(), successorId.toString()), JsonFields::createObject);
         if (move.has(FINISHED)) {
             return;
         }
@@ -61,7 +61,7 @@ final class MovedAddresses {
     void returnAddresses(Room room) {
         Set<RoomId> validIds = new HashSet<>(listReachableIds(links.findSuccessorId(room)));
         links.listTombstones(room).forEach(tombstone -> validIds.addAll(listReachableIds(tombstone.successorId())));
-        for (ObjectNode move : moves.list(room.getId().toString())) {
+        for (ObjectNode move : moves.listLocal(room.getId().toString())) {
             RoomId successorId =
                     RoomId.parse(move.get(UpgradeLinks.REPLACEMENT_ROOM).stringValue());
             if (validIds.contains(successorId)
@@ -91,7 +91,7 @@ final class MovedAddresses {
     }
 
     private void reopenMoves(RoomId roomId) {
-        moves.list(roomId.toString()).forEach(move -> storeMove(roomId, move.without(FINISHED)));
+        moves.listLocal(roomId.toString()).forEach(move -> storeMove(roomId, move.without(FINISHED)));
     }
 
     private void storeMove(RoomId roomId, ObjectNode move) {

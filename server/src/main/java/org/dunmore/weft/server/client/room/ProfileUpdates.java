@@ -17,6 +17,7 @@ import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -61,7 +62,7 @@ final class ProfileUpdates {
         this.memberUpdater = memberUpdater;
         recovery = context.gateway().getRecovery();
         table = new JsonTable(context.store(), Table.PROFILE_UPDATES);
-        moveFormat6Rows(new JsonTable(context.store(), Table.PROFILES));
+        moveFormat6Rows(new ReplicatedTable(context, Table.PROFILES));
         table.forEach(json -> changedUserIds.add(json.get("user_id").stringValue()), USER_PREFIX);
         table.forEach(
                 json -> roomLengthsByMember.put(
@@ -76,9 +77,9 @@ final class ProfileUpdates {
         schedulePoll();
     }
 
-    private void moveFormat6Rows(JsonTable profiles) {
+    private void moveFormat6Rows(ReplicatedTable profiles) {
         for (String prefix : List.of(USER_PREFIX, MEMBER_PREFIX)) {
-            for (ObjectNode json : profiles.list(prefix)) {
+            for (ObjectNode json : profiles.listLocal(prefix)) {
                 String[] key = json.has("room_id")
                         ? Member.fromJson(json).createKey()
                         : new String[] {prefix, json.get("user_id").stringValue()};

@@ -20,8 +20,8 @@ import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -40,7 +40,7 @@ public final class Profiles {
     private final RoomAccess rooms;
     private final Accounts accounts;
     private final RemoteQueries queries;
-    private final JsonTable profiles;
+    private final ReplicatedTable profiles;
     private final ProfileUpdates updates;
     private final Map<String, Propagation> propagationsByUser = new HashMap<>();
 
@@ -48,11 +48,12 @@ public final class Profiles {
         this.rooms = rooms;
         this.accounts = accounts;
         this.queries = queries;
-        profiles = new JsonTable(context.store(), Table.PROFILES);
+        profiles = new ReplicatedTable(context, Table.PROFILES);
         updates = new ProfileUpdates(context, this::updateMemberEvent);
         queries.addHandler(QUERY_TYPE, query -> {
             String userId = query.getString("user_id");
             if (!accounts.hasUser(userId) && !accounts.canBeInvited(userId)) {
+                accounts.requireKnownUser(userId);
                 throw MatrixException.createNotFoundError("the user does not exist");
             }
             return getLocalProfile(userId);
@@ -83,7 +84,7 @@ public final class Profiles {
 
     /** Returns an empty object unless {@code userId} is a local user with a display name or an avatar. */
     public ObjectNode getLocalProfile(String userId) {
-        return Objects.requireNonNullElseGet(profiles.find(userId), JsonFields::createObject);
+        return Objects.requireNonNullElseGet(profiles.findLocal(userId), JsonFields::createObject);
     }
 
     /** Stores the {@code profile} of a new account. */

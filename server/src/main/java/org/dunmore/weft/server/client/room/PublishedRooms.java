@@ -21,7 +21,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.http.FairScheduler;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,7 +33,7 @@ final class PublishedRooms {
 
     private final ServerContext context;
     private final Function<Room, RoomView> views;
-    private final JsonTable table;
+    private final ReplicatedTable table;
     private final NavigableMap<String, Entry> entriesByRoomId = new TreeMap<>();
 
     /** @param searchText the searched properties, one on each line */
@@ -48,11 +48,11 @@ final class PublishedRooms {
     PublishedRooms(ServerContext context, Function<Room, RoomView> views) {
         this.context = context;
         this.views = views;
-        table = new JsonTable(context.store(), Table.PUBLISHED_ROOMS);
-        table.forEach(row -> entriesByRoomId.computeIfAbsent(row.get("room_id").stringValue(), Entry::new));
-        table.addReturnListener(
-                context.gateway().getReplicatedStore(),
-                key -> entriesByRoomId.compute(key[0], (roomId, _) -> table.contains(key) ? new Entry(roomId) : null));
+        table = new ReplicatedTable(context, Table.PUBLISHED_ROOMS);
+        table.forEachLocal(
+                row -> entriesByRoomId.computeIfAbsent(row.get("room_id").stringValue(), Entry::new));
+        table.addReturnListener(key ->
+                entriesByRoomId.compute(key[0], (roomId, _) -> table.containsLocal(key) ? new Entry(roomId) : null));
     }
 
     boolean isPublished(RoomId roomId) {

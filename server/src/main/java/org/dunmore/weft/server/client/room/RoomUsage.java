@@ -12,7 +12,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 
 /** Whether the client API still needs a room (docs/reference/disk-space.md). */
 public record RoomUsage(ServerContext context, Accounts accounts, Memberships memberships) {
@@ -27,8 +27,8 @@ public record RoomUsage(ServerContext context, Accounts accounts, Memberships me
         });
         return localMembers.stream().noneMatch(member -> isNeededBy(room, member))
                 && Stream.of(Table.ROOM_ALIASES, Table.PUBLISHED_ROOMS)
-                        .allMatch(table -> new JsonTable(context.store(), table)
-                                .list(room.getId().toString())
+                        .allMatch(table -> new ReplicatedTable(context, table)
+                                .listLocal(room.getId().toString())
                                 .isEmpty())
                 && !hasHeldPredecessor(room);
     }

@@ -13,7 +13,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Messages from the server to one user, in a room as Matrix's server notices module describes it. */
@@ -30,7 +30,7 @@ public final class ServerNotices {
     private final Memberships memberships;
     private final BiConsumer<String, RoomId> roomTagger;
     private final Predicate<String> isRecipient;
-    private final JsonTable roomsByUser;
+    private final ReplicatedTable roomsByUser;
     private final String senderId;
 
     /** {@code roomTagger} gives a user's new room the tag {@code m.server_notice}. */
@@ -45,7 +45,7 @@ public final class ServerNotices {
         this.memberships = memberships;
         this.isRecipient = isRecipient;
         this.roomTagger = roomTagger;
-        roomsByUser = new JsonTable(context.store(), Table.NOTICE_ROOMS);
+        roomsByUser = new ReplicatedTable(context, Table.NOTICE_ROOMS);
         senderId = SENDER_PREFIX + context.serverName();
     }
 
@@ -59,7 +59,7 @@ public final class ServerNotices {
 
     /** A user who has left the room gets a new one. */
     private Room openRoom(String userId) {
-        ObjectNode row = roomsByUser.find(userId);
+        ObjectNode row = roomsByUser.findLocal(userId);
         Room room = row == null
                 ? null
                 : context.rooms().findRoom(RoomId.parse(row.get("room_id").stringValue()));

@@ -28,7 +28,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -52,7 +52,7 @@ final class UpgradeLinks {
     private final Function<Room, RoomView> views;
 
     /** The {@code replacement_room} of each tombstone that this server has followed, by the IDs of its room and its event. */
-    private final JsonTable followedLinks;
+    private final ReplicatedTable followedLinks;
 
     /** The results of {@link #findEntitledSubstitute} that skip an event, as indexes of state events, or -1. */
     private final Map<SubstituteKey, Integer> entitledSubstituteIndexes = new HashMap<>();
@@ -63,7 +63,7 @@ final class UpgradeLinks {
 
     UpgradeLinks(ServerContext context, Function<Room, RoomView> views) {
         rooms = context.rooms();
-        followedLinks = new JsonTable(context.store(), Table.UPGRADE_LINKS);
+        followedLinks = new ReplicatedTable(context, Table.UPGRADE_LINKS);
         this.views = views;
     }
 
@@ -147,7 +147,7 @@ final class UpgradeLinks {
         StoredEvent stored = room.getEvent(event.getPosition());
         ObjectNode content = stored.getErasure() == null
                 ? Contents.parseContent(stored.getBody())
-                : followedLinks.find(room.getId().toString(), event.getId().toString());
+                : followedLinks.findLocal(room.getId().toString(), event.getId().toString());
         RoomId successorId = content == null
                 ? null
                 : parseRoomId(content.path(REPLACEMENT_ROOM).stringValue(""));
@@ -161,7 +161,7 @@ final class UpgradeLinks {
                     String[] key = {
                         room.getId().toString(), tombstone.event.getId().toString()
                     };
-                    if (!followedLinks.contains(key)) {
+                    if (!followedLinks.containsLocal(key)) {
                         followedLinks.put(
                                 JsonFields.createObject().put(REPLACEMENT_ROOM, tombstone.successorId.toString()), key);
                     }

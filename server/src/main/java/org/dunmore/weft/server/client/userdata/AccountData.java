@@ -10,12 +10,14 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.http.MatrixException;
@@ -44,7 +46,7 @@ public final class AccountData {
     private static final int MAX_CACHED_USERS = 16_384;
 
     private final ReplicatedStore store;
-    private final JsonTable entries;
+    private final ReplicatedTable entries;
 
     /** The stream position of each entry. It is not replicated, because the stream belongs to one disk. */
     private final JsonTable positions;
@@ -60,14 +62,14 @@ public final class AccountData {
     private record Usage(long latestPosition, int byteCount) {}
 
     /** {@code stream} stamps each change, and {@code changeListener} then receives the user ID and the room, if any. */
-    public AccountData(ReplicatedStore store, Counter stream, BiConsumer<String, @Nullable RoomId> changeListener) {
-        entries = new JsonTable(store, Table.ACCOUNT_DATA);
+    public AccountData(ServerContext context, Counter stream, BiConsumer<String, @Nullable RoomId> changeListener) {
+        store = context.gateway().getReplicatedStore();
+        entries = new ReplicatedTable(context, Table.ACCOUNT_DATA);
         positions = new JsonTable(store, Table.ACCOUNT_DATA_POSITIONS);
-        entries.addReturnListener(store, key -> {
+        entries.addReturnListener(key -> {
             usagesByUser.remove(key[0]);
             publishChange(key[0], key[1], key[2], stream.incrementAndGet());
         });
-        this.store = store;
         this.stream = stream;
         this.changeListener = changeListener;
     }
@@ -94,7 +96,7 @@ public final class AccountData {
         }
         String scope = room == null ? GLOBAL_SCOPE : room.getId().toString();
         List<byte[]> events = new ArrayList<>();
-        entries.forEach(
+        entries.forEachLocal(
                 entry -> {
                     ObjectNode stamp =
                             positions.find(userId, scope, entry.get("type").stringValue());
@@ -143,9 +145,9 @@ public final class AccountData {
 
     /** Gives {@code successorId} the user's tags and push rules of {@code roomId}, and its entries in {@code m.direct}, as far as the quota permits. */
     public void copyRoomSettings(String userId, RoomId roomId, RoomId successorId) {
-        ObjectNode tags = entries.find(userId, roomId.toString(), TAG_TYPE);
-        ObjectNode direct = entries.find(userId, GLOBAL_SCOPE, DIRECT_TYPE);
-        if (tags != null && !entries.contains(userId, successorId.toString(), TAG_TYPE)) {
+        ObjectNode tags = entries.findLocal(userId, roomId.toString(), TAG_TYPE);
+        ObjectNode direct = entries.findLocal(userId, GLOBAL_SCOPE, DIRECT_TYPE);
+        if (tags != null && !entries.containsLocal(userId, successorId.toString(), TAG_TYPE)) {
             storeWithinQuota(userId, successorId.toString(), TAG_TYPE, tags.withObjectProperty("content"));
         }
         ObjectNode ruleChanges = readPushRuleChanges(userId);
@@ -171,7 +173,7 @@ public final class AccountData {
 
     @Nullable
     ObjectNode findContent(String userId, String scope, String type) {
-        ObjectNode entry = entries.find(userId, scope, type);
+        ObjectNode entry = entries.findLocal(userId, scope, type);
         return entry == null ? null : entry.withObjectProperty("content");
     }
 
@@ -180,7 +182,7 @@ public final class AccountData {
                 "the account data",
                 JsonFields.serializeValue(content),
                 type.equals(PushRules.EVENT_TYPE) ? MAX_PUSH_RULE_BYTES : MAX_CONTENT_BYTES);
-        ObjectNode replaced = entries.find(userId, scope, type);
+        ObjectNode replaced = entries.findLocal(userId, scope, type);
         if (replaced == null) {
             entries.requireCountBelow(MAX_ENTRIES_PER_USER, "account data events for a user", userId);
         }
@@ -210,7 +212,7 @@ public final class AccountData {
     }
 
     private Response getEntry(Request request, Session session) {
-        ObjectNode entry = entries.find(
+        ObjectNode entry = entries.findLocal(
                 SessionRouter.requireOwnUserId(request, session),
                 parseScope(request),
                 request.getPathParameter("type"));
@@ -233,7 +235,7 @@ public final class AccountData {
 
     private ObjectNode readTags(Request request, Session session) {
         ObjectNode entry =
-                entries.find(SessionRouter.requireOwnUserId(request, session), parseScope(request), TAG_TYPE);
+                entries.findLocal(SessionRouter.requireOwnUserId(request, session), parseScope(request), TAG_TYPE);
         JsonNode tags = entry != null && entry.get("content").get("tags") instanceof ObjectNode storedTags
                 ? storedTags
                 : JsonFields.createObject();
@@ -265,7 +267,7 @@ public final class AccountData {
                                 .orElse(0),
                         0)
             };
-            entries.forEach(
+            entries.forEachLocal(
                     entry -> usage[0] = new Usage(
                             Math.max(usage[0].latestPosition, getPosition(entry)),
                             usage[0].byteCount + renderEvent(entry).length),

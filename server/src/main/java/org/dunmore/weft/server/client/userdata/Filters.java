@@ -2,12 +2,12 @@ package org.dunmore.weft.server.client.userdata;
 
 import java.util.HexFormat;
 import org.dunmore.weft.core.crypto.Sha256;
-import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.client.sync.TimelineApi;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -21,10 +21,10 @@ public final class Filters {
     private static final int MAX_FILTER_BYTES = 16 << 10;
     private static final int ID_BYTES = 8;
 
-    private final JsonTable filters;
+    private final ReplicatedTable filters;
 
-    public Filters(KeyValueStore store) {
-        filters = new JsonTable(store, Table.FILTERS);
+    public Filters(ServerContext context) {
+        filters = new ReplicatedTable(context, Table.FILTERS);
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -40,7 +40,7 @@ public final class Filters {
     }
 
     public @Nullable ObjectNode findFilter(String userId, String filterId) {
-        return filters.find(userId, filterId);
+        return filters.findLocal(userId, filterId);
     }
 
     private Response storeFilter(Request request, Session session) {
@@ -50,7 +50,7 @@ public final class Filters {
         JsonFields.requireSize("the filter", encodedFilter, MAX_FILTER_BYTES);
         TimelineApi.validateFilter(filter);
         String filterId = HexFormat.of().formatHex(Sha256.hash(encodedFilter), 0, ID_BYTES);
-        if (!filters.contains(userId, filterId)) {
+        if (!filters.containsLocal(userId, filterId)) {
             filters.requireCountBelow(MAX_FILTERS_PER_USER, "filters for a user", userId);
             filters.put(filter, userId, filterId);
         }

@@ -1,0 +1,188 @@
+package org.dunmore.weft.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.serverlog.LogInbox;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server that is restored from a backup with only the user amal, and whose server log has not returned. */
+@Timeout(120)
+class IncompleteLogTest {
+    private static final String CATCHING_UP = "ORG.DUNMORE.WEFT_CATCHING_UP";
+
+    private final ApiFixture lost = new ApiFixture("a.test");
+    private final TestDevice amal = new TestDevice(lost.registerUser("amal"));
+    private final String roomId = amal.user.createRoom("{'preset':'public_chat'}");
+    private final MemoryStore backup = copyStore(lost);
+    private final TestDevice bo = new TestDevice(lost.registerUser("bo"));
+
+    @Test
+    void messageForAllDevicesReachesEachOnce() {
+        ApiFixture restored = restoreBackup();
+        amal.user
+                .put(
+                        "/sendToDevice/m.test/1",
+                        "{'messages':{'@amal:a.test':{'*':{'text':'a'}},'@bo:a.test':{'*':{'text':'b'}}}}")
+                .assertOk();
+        restartServer(restored);
+
+        restored.gateway.returnRecords(restored, lost.store);
+        ApiFixture.awaitScheduledTasks(1);
+
+        assertThat(bo.readMessages()).containsExactly("b");
+        assertThat(amal.readMessages()).containsExactly("a");
+    }
+
+    @Test
+    void messagesBeyondTheQuotaAreDeferredAndNoneIsDropped() {
+        ApiFixture restored = restoreBackup();
+        byte[] payload = new ByteWriter()
+                .writeString("@cy:b.test")
+                .writeString("m.test")
+                .writeString(bo.user.id)
+                .writeString(bo.id)
+                .writeSizedBytes(("{\"text\":\"" + "x".repeat(60_000) + "\"}").getBytes(UTF_8))
+                .toByteArray();
+        ApiFixture.runOnLoop(() -> {
+            for (int count = 0; count < 150; count++) {
+                restored.gateway.mailbox.handler.deliverPayload("b.test", payload);
+            }
+        });
+        assertThat(restored.store.listKeys(Table.DEVICE_INBOXES.createKey())).hasSize(150);
+
+        ApiFixture.runOnLoop(() -> {
+            for (int count = 0; count < 150; count++) {
+                restored.gateway.mailbox.handler.deliverPayload("b.test", payload);
+            }
+        });
+        assertThat(restored.gateway.mailbox.handler.acceptsPayloads("b.test")).isFalse();
+        assertThat(restored.gateway.mailbox.handler.acceptsPayloads("c.test")).isTrue();
+        restored.gateway.returnRecords(restored, lost.store);
+        assertThat(restored.gateway.mailbox.handler.acceptsPayloads("b.test")).isTrue();
+    }
+
+    @Test
+    void outdatedRecordListsNoLoggedOutDevice() {
+        byte[] record = lost.gateway.mailbox.handler.createRecordBody(bo.user.id);
+        bo.user.post("/logout", "{}").assertOk();
+        ApiFixture restored = restoreBackup();
+        restored.gateway.returnRecords(restored, lost.store);
+        ApiFixture.runOnLoop(() -> {
+            restored.gateway.mayLackRows = true;
+            restored.gateway.mailbox.recordBodies.put(bo.user.id, record);
+        });
+
+        assertThat(amal.queryKeys(bo.user.id).get("device_keys").get(bo.user.id))
+                .isEmpty();
+    }
+
+    @Test
+    void lostAliasAndProfileAreNeitherDeniedNorTaken() {
+        amal.user
+                .put("/directory/room/#ward:a.test", "{'room_id':'" + roomId + "'}")
+                .assertOk();
+        ApiFixture restored = restoreBackup();
+        ApiFixture peer = new ApiFixture("b.test");
+        peer.gateway.reachablePeers.put("a.test", restored.gateway);
+        User cy = peer.registerUser("cy");
+
+        for (String path : List.of("/directory/room/#ward:a.test", "/profile/@bo:a.test")) {
+            amal.user.get(path).assertError(503, CATCHING_UP);
+            cy.get(path).assertError(502, "M_UNKNOWN");
+        }
+        amal.user.post("/createRoom", "{'room_alias_name':'ward'}").assertError(503, CATCHING_UP);
+        amal.user.sendText(amal.user.createRoom("{}"), "works").assertOk();
+    }
+
+    /** The rows return in random order, with restarts between. Each response is the control's, or retryable. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void eachResponseIsTheControlsOrRetryable(long seed) {
+        String version = bo.user
+                .post("/room_keys/version", "{'algorithm':'m.test','auth_data':{}}")
+                .getString("version");
+        String keysPath = "/room_keys/keys?version=" + version;
+        bo.user
+                .put(
+                        keysPath,
+                        "{'rooms':{'!a':{'sessions':{'s':{'first_message_index':0,'forwarded_count':0,'is_verified':true,'session_data':{}}}}}}")
+                .assertOk();
+        amal.user
+                .put("/directory/room/#ward:a.test", "{'room_id':'" + roomId + "'}")
+                .assertOk();
+        List<String> paths = List.of(
+                "/account/whoami",
+                "/directory/room/#ward:a.test",
+                "/directory/room/#absent:a.test",
+                "/profile/@bo:a.test",
+                "/profile/@absent:a.test",
+                "/register/available?username=bo",
+                "/rooms/" + roomId + "/aliases",
+                keysPath);
+        List<Reply> expected = sendRequests(paths);
+        ApiFixture restored = restoreBackup();
+        MemoryStore inbox = lost.addReplacedLog(copyStore(lost), new MemoryStore());
+        List<byte[]> keys = new ArrayList<>(inbox.listKeys(Table.LOG_INBOX.createKey()));
+        Random random = new Random(seed);
+        Collections.shuffle(keys, random);
+
+        for (byte[] key : keys) {
+            ApiFixture.runOnLoop(() -> {
+                restored.store.put(key, inbox.get(key));
+                LogInbox.mergeRecords(restored.gateway.replicatedStore);
+            });
+            if (random.nextInt(3) == 0) {
+                restartServer(restored);
+            }
+            List<Reply> actual = sendRequests(paths);
+            for (int index = 0; index < actual.size(); index++) {
+                if (actual.get(index).status() != 503) {
+                    assertThat(actual.get(index)).as(paths.get(index / 2)).isEqualTo(expected.get(index));
+                }
+            }
+        }
+        restored.gateway.returnRecords(restored, lost.store);
+        assertThat(sendRequests(paths)).isEqualTo(expected);
+    }
+
+    private List<Reply> sendRequests(List<String> paths) {
+        return paths.stream()
+                .flatMap(path -> List.of(amal.user.get(path), bo.user.get(path)).stream())
+                .toList();
+    }
+
+    private ApiFixture restoreBackup() {
+        ApiFixture restored = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(lost, backup)))
+                .join();
+        ApiFixture.runOnLoop(() -> restored.gateway.mayLackRows = true);
+        List.of(amal, bo).forEach(device -> device.switchServer(restored));
+        return restored;
+    }
+
+    private static void restartServer(ApiFixture server) {
+        ApiFixture.runOnLoop(() -> {
+            server.gateway.completionListeners.clear();
+            server.restartServer();
+        });
+    }
+
+    private static MemoryStore copyStore(ApiFixture server) {
+        return ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(server.store.copy()))
+                .join();
+    }
+}
