@@ -45,7 +45,8 @@ function isAutomaticSeal({ room, type, stateKey, sender, isAccepted, frontierAft
   if (type !== SEAL || !isAccepted || !stateKey?.startsWith("user:")) return false;
   const [seal] = frontierAfter.events;
   const ignored = findIgnoredEvent(room, seal);
-  if (seal.content.automatic !== true || ignored?.sender !== sender) return false;
+  if (seal.content.automatic !== true || !ignored || getServerName(ignored.sender) !== getServerName(sender))
+    return false;
   const isRemoval = ignored.type === MEMBER && `user:${ignored.stateKey}` === stateKey;
   return ignored.isPowerEvent && (isRemoval || ignored.type === POWER_LEVELS);
 }

@@ -234,6 +234,28 @@ class RedactionRule {
   }
 }
 
+/**
+ * With registers, the valid seals that no valid event with the same key follows. Each is in force, also if it loses its register.
+ * @param {import("./replica.js").Replica} replica @param {PossibleModeration} possible
+ */
+function listSealHeads({ room, frontier, stateEvents }, possible) {
+  const { registers } = room.stateGraph;
+  if (!registers || !stateEvents.some((event) => possible.sealedEvents.has(event))) return [];
+  const { table, getStatus } = registers.getFinalSnapshot(frontier);
+  const seals = table.operationsByOrdinal
+    .flat()
+    .filter((operation) => operation.kind === "seal" && getStatus(operation) === "valid")
+    .map(({ event }) => event);
+  const getFrontier = (/** @type {StateEvent} */ seal) =>
+    /** @type {RoomEvent} */ (room.eventsById.get(seal.id)).frontierAfter;
+  return seals.filter(
+    (seal) =>
+      !seals.some(
+        (later) => later !== seal && later.stateKey === seal.stateKey && includesEvent(getFrontier(later), seal),
+      ),
+  );
+}
+
 /** The effect of moderation in one replica's current state. */
 export class CurrentModeration {
   /** For each redacted event, its `redacted_because`. @type {Map<RoomEvent, {id: string, sequence: number}>} */
@@ -242,7 +264,8 @@ export class CurrentModeration {
   /** @param {import("./replica.js").Replica} replica @param {PossibleModeration} possible */
   constructor(replica, possible) {
     const { room, stateEvents } = replica;
-    this.voidEvents = new Set(stateEvents.flatMap((event) => possible.sealedEvents.get(event) ?? []));
+    const seals = [...stateEvents, ...listSealHeads(replica, possible)];
+    this.voidEvents = new Set(seals.flatMap((event) => possible.sealedEvents.get(event) ?? []));
     const bans = stateEvents.filter((event) => event.type === MEMBER && event.content.membership === "ban");
     const concurrent = room.findOutsidePasts(bans, (ban) => possible.eventsBySealKey.get(`user:${ban.stateKey}`) ?? []);
     this.labeledEvents = new Set([...concurrent.values()].flat());

@@ -197,3 +197,17 @@ test("honest_seal: a server seals an honest user by itself", async () => {
   record.run.steps.push({ step: { do: "wipe_disk", servers: "1" }, start_ms: 8500, end_ms: 8550 });
   await assertFailedChecks(record, ["honest_seal"]);
 });
+
+test("with registers, each of two concurrent seals voids what is outside its own past", async () => {
+  for (const deeperSender of [CREATOR, MEMBER]) {
+    const builder = new RoomBuilder(3);
+    const setup = builder.addSetup(CREATOR, { [MEMBER]: 50 }, [MEMBER, ATTACKER], "org.dunmore.weft.2");
+    const message = builder.addMessage(ATTACKER, "in the past of one seal");
+    builder.addState(deeperSender, "m.room.topic", "", {}, { cites: [setup.at(-1)] });
+    builder.addState(CREATOR, SEAL, `user:${ATTACKER}`, { sealed: true }, { cites: [setup.at(-1)] });
+    builder.addState(MEMBER, SEAL, `user:${ATTACKER}`, { sealed: true }, { cites: [message] });
+    const record = createEmptyRecord(builder);
+    record.exports["0-0"] = builder.createExport();
+    assert.equal((await withRunDirectory(record, checkRun)).counts.void_events, 1);
+  }
+});

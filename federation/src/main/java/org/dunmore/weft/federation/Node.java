@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -270,6 +271,11 @@ public final class Node implements Protocol, RoomGateway {
             MediaFiles files, Function<Room, RoomView> views, LongToIntFunction packetRoundTrips) {
         media = new MediaService(context, peers, replicator, files, views, invites::listInvites, packetRoundTrips);
         return media;
+    }
+
+    /** See {@link MediaService#setForgottenCheck}. Call it after {@link #startMedia}. */
+    public void setForgottenCheck(BiPredicate<String, Room> check) {
+        requireNonNull(media).setForgottenCheck(check);
     }
 
     /** Starts to serve and fetch evicted history. Call it once, before the first poll. */

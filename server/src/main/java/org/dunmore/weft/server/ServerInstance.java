@@ -226,6 +226,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 node.startEraser(clientApi::getView, federation.erasureQuarantine()),
                 new DiskBudget(
                         context, database, node.startArchives(config.storage().archives(), newDriver::requestPoll))));
+        node.setForgottenCheck(clientApi.getRoomUsage().memberships()::isForgotten);
         node.startDeletingRooms(clientApi.getRoomUsage()::isUnused);
         node.getServerLog().setRecoveryKey(RecoveryKeyFile.fromConfig(config).readPublicKey());
         node.getServerLog().startReplication();

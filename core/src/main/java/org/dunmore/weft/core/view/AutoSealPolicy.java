@@ -1,5 +1,8 @@
 package org.dunmore.weft.core.view;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -61,8 +64,27 @@ public final class AutoSealPolicy {
     private long pollIndex;
     private long remainingWork;
 
-    /** An event that this server should author. */
-    public record Action(Room room, EventBody body) {}
+    /**
+     * An event that this server should author.
+     *
+     * @param sealEventCount the number of stored events with the state key of {@code body} at the decision
+     */
+    public record Action(Room room, EventBody body, int sealEventCount) {
+        Action(Room room, EventBody body) {
+            this(room, body, countSealEvents(room, body));
+        }
+
+        /** Returns whether {@code body} would replace a seal event that has arrived since the decision. */
+        public boolean isOutdated() {
+            return countSealEvents(room, body) != sealEventCount;
+        }
+
+        private static int countSealEvents(Room room, EventBody body) {
+            return room.getStateGraph()
+                    .listEventsOfKey(EventTypes.SEAL, requireNonNull(body.stateKey()))
+                    .size();
+        }
+    }
 
     private record SuspicionKey(StateEvent change, String serverName) {}
 
@@ -231,8 +253,13 @@ public final class AutoSealPolicy {
             suspicion.positionsByUser.forEach((userId, position) -> {
                 StoredEvent event = room.getEvent(position);
                 if (change.equals(findEvadedChange(event))
-                        && !views.getView(room).isVoid(event)) {
-                    actions.add(new Action(room, AutomaticSeals.createSeal(userId, change, verdict == Verdict.FINAL)));
+                        && !views.getView(room).isVoid(event)
+                        && !views.getView(room).hasCoveringSeal(event)) {
+                    // Without an authorized user the attempt fails, and the operator is warned.
+                    String sender = requireNonNullElse(
+                            provisionalSeals.findSender(change.getSender(), userId), change.getSender());
+                    actions.add(new Action(
+                            room, AutomaticSeals.createSeal(sender, userId, change, verdict == Verdict.FINAL)));
                 }
             });
             suspicion.positionsByUser.clear();

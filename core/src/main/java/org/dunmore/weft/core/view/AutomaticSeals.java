@@ -17,10 +17,9 @@ final class AutomaticSeals {
 
     private AutomaticSeals() {}
 
-    /** Returns a seal of the events of {@code userId} that ignore {@code change}, in the name of that event's sender. */
-    static EventBody createSeal(String userId, StateEvent change, boolean isFinal) {
-        return createBody(
-                change.getSender(), userId, createContent(true, change).put(FINAL, isFinal));
+    /** Returns a seal of the events of {@code userId} that ignore {@code change}. */
+    static EventBody createSeal(String sender, String userId, StateEvent change, boolean isFinal) {
+        return createBody(sender, userId, createContent(true, change).put(FINAL, isFinal));
     }
 
     static EventBody createLift(String sender, String userId, StateEvent change) {
@@ -32,9 +31,15 @@ final class AutomaticSeals {
         return hasFlag(room, seal, AUTOMATIC);
     }
 
-    /** An automatic seal without the property {@value #FINAL} was decided by a timeout, so it is provisional too. */
+    /**
+     * An automatic seal without the property {@value #FINAL} was decided by a timeout, so it is provisional too. An erasure removes
+     * that property, so an erased seal may have been final.
+     */
     static boolean isProvisional(Room room, StateEvent seal) {
-        return Seals.isInForce(room, seal) && isAutomatic(room, seal) && !hasFlag(room, seal, FINAL);
+        return Seals.isInForce(room, seal)
+                && isAutomatic(room, seal)
+                && !hasFlag(room, seal, FINAL)
+                && room.getEvent(seal.getPosition()).getErasure() == null;
     }
 
     private static boolean hasFlag(Room room, StateEvent seal, String name) {

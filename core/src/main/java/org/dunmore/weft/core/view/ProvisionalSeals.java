@@ -11,12 +11,13 @@ import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
 
-/** The provisional seals of remote users in one room's current state, and the local users in whose names they are lifted. */
+/** The provisional seals of remote users in one room's current state, and the local users in whose names automatic seals are set and lifted. */
 final class ProvisionalSeals {
     private final Room room;
     private final Predicate<String> localUserFilter;
@@ -30,7 +31,7 @@ final class ProvisionalSeals {
     private int topLocalUserFrontier = -1;
 
     /** @param liftCount how many lifts of the user's seal lie between {@code change} and this seal */
-    record Seal(String userId, StateEvent change, int liftCount) {}
+    record Seal(String userId, String sender, StateEvent change, int liftCount) {}
 
     /** A {@link Seal} without decoded events, because a moderator can send any number of seals. */
     private record Entry(int changeIndex, int liftCount) {}
@@ -77,47 +78,56 @@ final class ProvisionalSeals {
 
     private Seal decodeSeal(StateEvent event) {
         Entry entry = entriesByEventIndex.get(event.getIndex());
-        return new Seal(getUserId(event), room.getStateGraph().getEvent(entry.changeIndex), entry.liftCount);
+        return new Seal(
+                getUserId(event), event.getSender(), room.getStateGraph().getEvent(entry.changeIndex), entry.liftCount);
     }
 
     private static String getUserId(StateEvent event) {
         return event.getStateKey().substring(StateChange.USER_SEAL_PREFIX.length());
     }
 
-    /**
-     * Returns the local user who lifts {@code seal}, or null. That is its sender while the state authorizes the sender, and
-     * otherwise the local user with the highest level, on every server where that level suffices.
-     */
+    /** Returns the local user who lifts {@code seal}, or null. A lift would also end a concurrent seal that is not provisional. */
     @Nullable
     String findLiftSender(Seal seal) {
-        String sender = seal.change.getSender();
-        if (isAuthorized(sender, seal)) {
-            return localUserFilter.test(sender) ? sender : null;
-        }
-        if (topLocalUserFrontier != frontier) {
-            topLocalUserFrontier = frontier;
-            topLocalUser = findTopLocalUser();
-        }
-        return topLocalUser != null && isAuthorized(topLocalUser, seal) ? topLocalUser : null;
+        return ConcurrentSeals.listSeals(room, StateChange.USER_SEAL_PREFIX + seal.userId).stream()
+                        .allMatch(other -> AutomaticSeals.isProvisional(room, other))
+                ? findSender(seal.sender, seal.userId)
+                : null;
     }
 
-    private boolean isAuthorized(String userId, Seal seal) {
-        PowerLevels levels = state.getPowerLevels();
+    /**
+     * Returns the local user who writes a seal event of {@code targetId}, or null. That is {@code moderatorId} while the state
+     * authorizes that user, and otherwise the local user with the highest level, if that level suffices.
+     */
+    @Nullable
+    String findSender(String moderatorId, String targetId) {
+        if (isAuthorized(moderatorId, targetId)) {
+            return localUserFilter.test(moderatorId) ? moderatorId : null;
+        }
+        if (topLocalUserFrontier != room.getCurrentFrontier()) {
+            topLocalUserFrontier = room.getCurrentFrontier();
+            topLocalUser = findTopLocalUser();
+        }
+        return topLocalUser != null && isAuthorized(topLocalUser, targetId) ? topLocalUser : null;
+    }
+
+    private boolean isAuthorized(String userId, String targetId) {
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
         long level = levels.getUserLevel(userId);
-        return state.getMembership(userId) == Membership.JOIN
+        return room.getCurrentState().getMembership(userId) == Membership.JOIN
                 && level >= levels.getBanLevel()
-                && level > levels.getUserLevel(seal.userId);
+                && level > levels.getUserLevel(targetId);
     }
 
     private @Nullable String findTopLocalUser() {
         List<String> userIds = new ArrayList<>();
-        state.forEach(event -> {
+        room.getCurrentState().forEach(event -> {
             if (event.getMembership() == Membership.JOIN && localUserFilter.test(event.getStateKey())) {
                 userIds.add(event.getStateKey());
             }
         });
         return userIds.stream()
-                .max(Comparator.comparingLong(state.getPowerLevels()::getUserLevel))
+                .max(Comparator.comparingLong(room.getCurrentState().getPowerLevels()::getUserLevel))
                 .orElse(null);
     }
 
@@ -126,7 +136,8 @@ final class ProvisionalSeals {
             return;
         }
         StateEvent change = Seals.findIgnoredEvent(room, event);
-        if (change == null || !change.getSender().equals(event.getSender())) {
+        if (change == null
+                || !Identifiers.isUserOfServer(event.getSender(), Identifiers.getServerName(change.getSender()))) {
             return;
         }
         int liftCount = 0;

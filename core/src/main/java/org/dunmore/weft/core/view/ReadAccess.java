@@ -138,6 +138,15 @@ public final class ReadAccess {
         if (memberEvent != null && memberEvent.getPosition() == position) {
             return true;
         }
+        if (!permitsEvent(event)) {
+            return false;
+        }
+        // An edit repeats the text of its original.
+        StoredEvent original = Relation.findEditedEvent(room, event);
+        return original == null || permitsEvent(original);
+    }
+
+    private boolean permitsEvent(StoredEvent event) {
         if (isInRange(event)) {
             return !restrictedRoom
                     || permitsMember(event, event.getFrontierBefore())

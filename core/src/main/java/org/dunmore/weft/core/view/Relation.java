@@ -4,6 +4,9 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.ContentForm;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -17,6 +20,23 @@ public record Relation(String type, EventId parentId) {
     /** Returns null unless the content of {@code body} has a {@code rel_type} and a valid {@code event_id}. */
     public static @Nullable Relation fromBody(EventBody body) {
         return ContentForm.hasNestedProperty(body.content()) ? fromContent(Contents.parseContent(body)) : null;
+    }
+
+    /** Returns the stored message of the same sender that {@code event} edits, or null. */
+    static @Nullable StoredEvent findEditedEvent(Room room, StoredEvent event) {
+        if (event.isFlatMessage() || event.isState() || event.isMerge()) {
+            return null;
+        }
+        Relation relation = event.getType().equals(EventTypes.REDACTION) ? null : fromBody(event.getLocalBody());
+        int position = relation != null && relation.type.equals(REPLACE) ? room.findPosition(relation.parentId) : -1;
+        StoredEvent original = position < 0 ? null : room.getEvent(position);
+        return original != null
+                        && original.isAccepted()
+                        && !original.isMerge()
+                        && !original.isState()
+                        && original.getSender().equals(event.getSender())
+                ? original
+                : null;
     }
 
     public static @Nullable Relation fromContent(JsonNode content) {

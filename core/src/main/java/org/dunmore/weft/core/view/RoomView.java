@@ -248,6 +248,12 @@ public final class RoomView {
         return seals.isVoid(event, event.getSender());
     }
 
+    /** See {@link Seals#hasCoveringSeal}. */
+    boolean hasCoveringSeal(StoredEvent event) {
+        updateState();
+        return seals.hasCoveringSeal(event);
+    }
+
     void addRedaction(StoredEvent redaction) {
         redactions.addRedaction(redaction);
         ruleVersion++;
@@ -286,7 +292,16 @@ public final class RoomView {
                 banPosition >= 0 && !ancestry.isInPast(room, event, banPosition));
     }
 
+    /** An edit repeats the text of its original, so it is removed with that. */
     private @Nullable StoredEvent findRedaction(StoredEvent event, EventBody body, ViewDependencies dependencies) {
+        StoredEvent redaction = findOwnRedaction(event, body, dependencies);
+        StoredEvent original = redaction == null ? Relation.findEditedEvent(room, event) : null;
+        return original != null && findOwnRedaction(original, original.getLocalBody(), dependencies) != null
+                ? event
+                : redaction;
+    }
+
+    private @Nullable StoredEvent findOwnRedaction(StoredEvent event, EventBody body, ViewDependencies dependencies) {
         boolean isTargeted = redactions.isTargeted(event);
         dependencies.hasRedaction |= isTargeted;
         StoredEvent redaction =
@@ -310,8 +325,7 @@ public final class RoomView {
         }
         RoomState oldState = state;
         state = room.getCurrentState();
-        state.forEachSealDifference(oldState, (oldEvent, newEvent) -> {
-            seals.setState(state);
+        seals.updateState(oldState, (oldEvent, newEvent) -> {
             retractions.replaceSweep(oldEvent, newEvent, oldShownLength);
             ruleVersion++;
         });

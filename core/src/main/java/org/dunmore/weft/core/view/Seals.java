@@ -2,8 +2,16 @@ package org.dunmore.weft.core.view;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventBody;
@@ -14,9 +22,10 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 import org.jspecify.annotations.Nullable;
 
-/** The seals that are in force in a room's current state. They are read from the state, and take no heap. */
+/** The seals that are in force in a room's current state. Only {@link ConcurrentSeals} take heap. */
 public final class Seals {
     /** The content property that must be {@code true} for a seal to be in force. */
     public static final String SEALED = "sealed";
@@ -35,8 +44,14 @@ public final class Seals {
     private final RightRevocations revocations;
     private final SizedCache<Content> contents = new SizedCache<>(MAX_CACHE_BYTES, _ -> CONTENT_BYTES);
 
-    /** A state with the current seal events. It is empty until the room's first one. */
+    /** The indexes of the {@link ConcurrentSeals} in the state graph, by state key. */
+    private final Map<String, int[]> concurrentIndexesByKey = new HashMap<>();
+
+    /** The current state. It is empty until the room's first seal event. */
     private RoomState state = RoomState.EMPTY;
+
+    /** The number of state events at the last {@link #updateState}. */
+    private int stateEventCount;
 
     Seals(Room room, Ancestry ancestry, RightRevocations revocations) {
         this.room = room;
@@ -50,15 +65,75 @@ public final class Seals {
                 .booleanValue(false);
     }
 
-    /** Records that the current state is {@code newState}, which differs from the previous one in a seal event. */
-    void setState(RoomState newState) {
-        state = newState;
+    /**
+     * Reads the current state, which replaces {@code oldState}.
+     *
+     * @param listener receives each seal event that has ceased to count, and each that has begun to. Either may be null
+     */
+    void updateState(RoomState oldState, BiConsumer<@Nullable StateEvent, @Nullable StateEvent> listener) {
+        RoomState newState = room.getCurrentState();
+        Set<String> changedKeys = new TreeSet<>();
+        newState.forEachSealDifference(
+                oldState,
+                (oldSeal, newSeal) -> changedKeys.add(
+                        requireNonNull(newSeal == null ? oldSeal : newSeal).getStateKey()));
+        StateGraph graph = room.getStateGraph();
+        if (state.size() > 0 && ConcurrentSeals.hasRegisters(room)) {
+            Stream.of(
+                            IntStream.range(stateEventCount, graph.getCommittedEventCount())
+                                    .mapToObj(graph::getEvent),
+                            newState.listNewlyCanceled(oldState).stream(),
+                            oldState.listNewlyCanceled(newState).stream())
+                    .flatMap(events -> events)
+                    .filter(event -> event.getType().equals(EventTypes.SEAL))
+                    .forEach(event -> changedKeys.add(event.getStateKey()));
+        }
+        stateEventCount = graph.getCommittedEventCount();
+        if (state.size() > 0 || !changedKeys.isEmpty()) {
+            state = newState;
+        }
+        for (String stateKey : changedKeys) {
+            Set<StateEvent> oldSeals = new LinkedHashSet<>(listSeals(oldState, stateKey));
+            int[] indexes = ConcurrentSeals.listSeals(room, stateKey).stream()
+                    .mapToInt(StateEvent::getIndex)
+                    .toArray();
+            concurrentIndexesByKey.compute(stateKey, (_, _) -> indexes.length == 0 ? null : indexes);
+            for (StateEvent seal : listSeals(state, stateKey)) {
+                if (!oldSeals.remove(seal)) {
+                    listener.accept(null, seal);
+                }
+            }
+            oldSeals.forEach(seal -> listener.accept(seal, null));
+        }
     }
 
-    /** Returns the position of the provisional seal of its sender that makes {@code event} void, or -1. */
+    /** Returns the event of {@code stateKey} in {@code sealState}, and the concurrent seals in force. */
+    private List<StateEvent> listSeals(RoomState sealState, String stateKey) {
+        StateEvent seal = sealState.get(EventTypes.SEAL, stateKey);
+        if (seal == null) {
+            return List.of();
+        }
+        int[] indexes = concurrentIndexesByKey.get(stateKey);
+        return indexes == null
+                ? List.of(seal)
+                : Stream.concat(Stream.of(seal), IntStream.of(indexes).mapToObj(room.getStateGraph()::getEvent))
+                        .toList();
+    }
+
+    /** Returns the position of a provisional seal of its sender that makes {@code event} void, or -1. */
     int findProvisionalSealPosition(StoredEvent event) {
-        StateEvent seal = state.get(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + event.getSender());
-        return seal != null && getContent(seal).isProvisional && voidsEvent(seal, event) ? seal.getPosition() : -1;
+        for (StateEvent seal : listSeals(state, StateChange.USER_SEAL_PREFIX + event.getSender())) {
+            if (getContent(seal).isProvisional && voidsEvent(seal, event)) {
+                return seal.getPosition();
+            }
+        }
+        return -1;
+    }
+
+    /** Returns whether a seal of its sender would void {@code event} if that were outside the seal's past. */
+    boolean hasCoveringSeal(StoredEvent event) {
+        return listSeals(state, StateChange.USER_SEAL_PREFIX + event.getSender()).stream()
+                .anyMatch(seal -> coversEvent(seal, event));
     }
 
     private Content getContent(StateEvent seal) {
@@ -90,9 +165,10 @@ public final class Seals {
     /** Returns whether a seal that {@code sealFilter} accepts makes {@code event} void. */
     boolean isVoid(StoredEvent event, String sender, Predicate<StateEvent> sealFilter) {
         for (String stateKey : listSealKeys(sender)) {
-            StateEvent seal = state.get(EventTypes.SEAL, stateKey);
-            if (seal != null && sealFilter.test(seal) && voidsEvent(seal, event)) {
-                return true;
+            for (StateEvent seal : listSeals(state, stateKey)) {
+                if (sealFilter.test(seal) && voidsEvent(seal, event)) {
+                    return true;
+                }
             }
         }
         return false;
@@ -111,7 +187,7 @@ public final class Seals {
                         : seal.getReplacedEvent();
             }
         }
-        return false;
+        return !concurrentIndexesByKey.isEmpty() && isVoid(event, event.getSender());
     }
 
     /** Returns whether a stored seal that is concurrent with {@code event} would void it if it were in the current state. */

@@ -1,7 +1,9 @@
 package org.dunmore.weft.federation.media;
 
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
 
@@ -9,6 +11,14 @@ import org.dunmore.weft.federation.wire.MediaMessage;
 public record Citation(MediaId mediaId, Room room, int position) {
     String getSender() {
         return room.getEvent(position).getSender();
+    }
+
+    /** Returns false for another user's member event. An invite repeats the avatar that the invitee chose, which may be any file. */
+    boolean isOwnStatement() {
+        StoredEvent event = room.getEvent(position);
+        return !event.isState()
+                || !event.getType().equals(EventTypes.MEMBER)
+                || event.getSender().equals(event.getLocalBody().stateKey());
     }
 
     String getSenderServer() {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -36,6 +37,7 @@ final class MediaRights {
     private final MediaFiles files;
     private final UncitedFiles uncitedFiles;
     private Consumer<MediaId> verificationListener = _ -> {};
+    private BiPredicate<String, Room> isForgotten = (_, _) -> false;
 
     MediaRights(NodeContext context, CitationIndex index, Function<Room, RoomView> views, MediaFiles files) {
         this.files = files;
@@ -43,6 +45,10 @@ final class MediaRights {
         this.index = index;
         this.views = views;
         uncitedFiles = new UncitedFiles(context.store(), index, files, this::isShown);
+    }
+
+    void setForgottenCheck(BiPredicate<String, Room> check) {
+        isForgotten = check;
     }
 
     UncitedFiles getUncitedFiles() {
@@ -115,7 +121,9 @@ final class MediaRights {
 
     /** Returns whether the event cites the file, and is neither redacted nor sealed. */
     boolean isShown(Citation citation) {
-        return index.hasCitation(citation) && views.apply(citation.room()).isShownInFull(citation.position());
+        return index.hasCitation(citation)
+                && citation.isOwnStatement()
+                && views.apply(citation.room()).isShownInFull(citation.position());
     }
 
     /** If a local user forwarded the file with {@code citation}, returns the original citation, and otherwise the argument. */
@@ -133,7 +141,7 @@ final class MediaRights {
         return index.streamRooms(id)
                 .flatMap(room -> {
                     ReadAccess access = views.apply(room).getAccess(userId);
-                    Stream<Citation> citations = access.canReadRoom()
+                    Stream<Citation> citations = access.canReadRoom() && !isForgotten.test(userId, room)
                             ? index.streamCitations(
                                     id,
                                     room,

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -205,6 +206,11 @@ public final class MediaService {
         uncitedFiles.setRecoveryCheck(check);
     }
 
+    /** Sets the test of whether a user has forgotten a room, whose events then give that user no right to a file. */
+    public void setForgottenCheck(BiPredicate<String, Room> check) {
+        context.rights().setForgottenCheck(check);
+    }
+
     /** Sets the callback for an event that cites an upload of this server. It runs during the append. */
     public void setCitationListener(Consumer<MediaId> listener) {
         citationListener = listener;
@@ -321,7 +327,7 @@ public final class MediaService {
     private void addCitations(Room room, StoredEvent event, Predicate<Citation> isIndexed) {
         for (MediaId id : FileReferences.findCitedFiles(event.getBody().content())) {
             Citation citation = new Citation(id, room, event.getPosition());
-            if (isIndexed.test(citation)) {
+            if (isIndexed.test(citation) || !citation.isOwnStatement()) {
                 continue;
             }
             boolean isVerified = context.rights().needsNoOriginal(citation);

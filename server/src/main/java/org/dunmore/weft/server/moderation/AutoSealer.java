@@ -41,9 +41,11 @@ public final class AutoSealer {
             return;
         }
         for (AutoSealPolicy.Action action : policy.pollActions()) {
-            var _ = context.gateway()
-                    .prepareSend(action.room().getId())
-                    .thenRun(() -> authorSeal(action.room(), action.body()));
+            var _ = context.gateway().prepareSend(action.room().getId()).thenRun(() -> {
+                if (!action.isOutdated()) {
+                    authorSeal(action.room(), action.body());
+                }
+            });
         }
         if (policy.hasUnfinishedPoll()) {
             var _ = context.eventLoop().schedule(() -> runSlice(policy), 0, TimeUnit.MILLISECONDS);

@@ -116,6 +116,29 @@ class MediaTest extends FederationFixture {
     }
 
     @Test
+    void inviteGivesNoRightToTheFileThatTheInviteeNamesAsAvatar() throws Exception {
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, TrainingRun.createRoom(alice, "private"), uri);
+        JsonClient carol = federation.registerUser("north", "carol");
+        carol.sendRequest("PUT", "/profile/@carol:north/avatar_url", Map.of("avatar_url", uri));
+        alice.post("/rooms/" + roomId + "/invite", Map.of("user_id", "@carol:north"));
+        TrainingRun.joinRoom(carol, roomId, "north");
+        assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void forgottenRoomGivesNoRightToItsFiles() throws Exception {
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, roomId, uri);
+        JsonClient carol = federation.registerUser("north", "carol");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        carol.post("/rooms/" + roomId + "/leave", Map.of());
+        assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
+        carol.post("/rooms/" + roomId + "/forget", Map.of());
+        assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
     void laterMemberGetsTheCurrentAvatarAndNoEarlierOne() throws Exception {
         restrictHistory();
         List<String> uris = List.of(uploadFile(alice, createContent(100)), uploadFile(alice, CONTENT));

@@ -193,6 +193,25 @@ class ClientLevelsTest {
     }
 
     @Test
+    void canceledChangeCanBeRepeated() {
+        setLevel(amal, X, 50);
+        federation.exchangeEvents();
+        federation.splitOff(east);
+        amal.changeMembership(roomId, "kick", bo.id).assertOk();
+        setLevel(bo, X, 0);
+        federation.healSplit();
+        federation.exchangeEvents();
+        amal.changeMembership(roomId, "invite", bo.id).assertOk();
+        east.pullFrom(west, roomId);
+        bo.joinRoom(roomId).assertOk();
+        assertLevels(bo, Map.of(X, 50));
+
+        setLevel(bo, X, 0);
+
+        assertLevels(bo, Map.of(X, 0));
+    }
+
+    @Test
     void userIsToldOnceOfChangesThatAHealCancels() {
         federation.splitOff(east);
         amal.changeMembership(roomId, "ban", bo.id).assertOk();

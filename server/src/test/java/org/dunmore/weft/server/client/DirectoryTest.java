@@ -78,6 +78,20 @@ class DirectoryTest {
     }
 
     @Test
+    void directoryDescribesOnlyOpenRooms() {
+        String path = "/publicRooms?server=a.test";
+        amal.put("/rooms/" + roomId + "/state/m.room.join_rules", "{'join_rule':'invite'}")
+                .assertOk();
+        amal.put("/directory/list/room/" + roomId, "{'visibility':'public'}").assertOk();
+        for (User user : List.of(server.registerUser("cy"), remoteUser)) {
+            assertThat(user.get(path).assertOk().get("chunk")).isEmpty();
+        }
+        amal.put("/rooms/" + roomId + "/state/m.room.history_visibility", "{'history_visibility':'world_readable'}")
+                .assertOk();
+        assertThat(remoteUser.get(path).assertOk().get("chunk")).hasSize(1);
+    }
+
+    @Test
     void directoryIsFilteredByRoomType() {
         String spaceId = amal.createRoom("{'visibility':'public','creation_content':{'type':'m.space'}}");
         String path = "/publicRooms?server=a.test";

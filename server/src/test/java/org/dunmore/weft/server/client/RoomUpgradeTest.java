@@ -69,6 +69,8 @@ class RoomUpgradeTest {
     void eachServerMovesItsAddressesAndItsUsersSettings() {
         bo.put("/directory/room/#pumps:b.test", "{'room_id':'%s'}".formatted(roomId))
                 .assertOk();
+        amal.put("/rooms/" + roomId + "/state/m.room.history_visibility", "{'history_visibility':'world_readable'}")
+                .assertOk();
         bo.put("/directory/list/room/" + roomId, "{'visibility':'public'}").assertOk();
         bo.put("/user/@bo:b.test/rooms/" + roomId + "/tags/m.favourite", "{}").assertOk();
         bo.put("/user/@bo:b.test/account_data/m.direct", "{'@amal:a.test':['%s']}".formatted(roomId))

@@ -55,6 +55,9 @@ class UpgradeReconciliationTest extends UpgradeFixture {
 
     @Test
     void addressesReturnFromACanceledUpgrade() {
+        creator.put("/rooms/" + roomId + "/state/m.room.history_visibility", "{'history_visibility':'world_readable'}")
+                .assertOk();
+        federation.exchangeEvents();
         moderator
                 .put("/directory/room/#camp:b.test", "{'room_id':'%s'}".formatted(roomId))
                 .assertOk();

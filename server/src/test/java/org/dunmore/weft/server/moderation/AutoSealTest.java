@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.moderation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -83,6 +84,68 @@ class AutoSealTest extends TwoServerRoom {
     @Test
     void sealsAUserWhoPostsUnderARegisterWriteThatABanCanceled() {
         assertSealUnderCanceledPromotion(RoomVersion.WEFT_2);
+    }
+
+    @Test
+    void sealByHandBeforeTheVerdictIsNotReplaced() {
+        creator.setMembership(room, bob, "ban");
+        evadeUntilLastOffer();
+        creator.setSeal(room, "user:" + bob.id(), true);
+        StateEvent manualSeal = findSeal();
+        settleOffer();
+        assertThat(findSeal()).isEqualTo(manualSeal);
+    }
+
+    @Test
+    void provisionalSealEndsNoConcurrentSealByHand() {
+        creator.setLevel(room, carol, 50);
+        healServers();
+        TestServer thirdSide = east.forkServer();
+        creator.setMembership(room, bob, "ban");
+        thirdSide.getUser("carol").setSeal(room, "user:" + bob.id(), true);
+        sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT);
+        assertThat(requireNonNull(findSeal()).getSender()).isEqualTo(creator.id());
+        settleOffer();
+        TestServer.healServers(room, west, thirdSide);
+        // Without registers, the moderator's server repairs its seal.
+        thirdSide.advanceSeconds(10);
+        west.pullFrom(thirdSide, room);
+        west.advanceSeconds(600);
+        sendFromBob("void");
+        assertThat(alice.readTexts(room)).doesNotContain("void");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"leave", "demotion"})
+    void anotherUserSealsAndLiftsForAModeratorWithoutTheRight(String change) {
+        creator.setLevel(room, alice, 50);
+        alice.setMembership(room, bob, "ban");
+        TestUser reader = west.getUser("reader");
+        reader.joinRoom(room);
+        if (change.equals("leave")) {
+            alice.setMembership(room, alice, "leave");
+        } else {
+            creator.setLevel(room, alice, 0);
+        }
+        sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT);
+        sendFromBob("delayed");
+        assertThat(reader.readTexts(room)).doesNotContain("delayed");
+        settleOffer();
+        west.advanceSeconds(31);
+        assertThat(reader.readTexts(room)).contains("delayed");
+    }
+
+    @Test
+    void erasedFinalSealIsNotLifted() {
+        creator.setMembership(room, bob, "ban");
+        evadeUntilSealed();
+        sendFromBob("void");
+        west.getRoom(room).eraseContent(requireNonNull(findSeal()).getPosition(), null);
+        west.restartServer(west.store);
+        west.advanceSeconds(1);
+        west.probes.stream().filter(probe -> probe.isOffering).findAny().ifPresent(_ -> settleOffer());
+        west.advanceSeconds(600);
+        assertTextsAfterEvasion();
     }
 
     private void assertSealUnderCanceledPromotion(RoomVersion version) {

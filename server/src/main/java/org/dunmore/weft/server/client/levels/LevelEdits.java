@@ -57,7 +57,7 @@ public final class LevelEdits {
         // A client that applies a redaction to the event drops this section.
         changes.removeIf(entry ->
                 entry.section().equals(LevelDocument.NOTIFICATIONS) && !content.has(LevelDocument.NOTIFICATIONS));
-        ObjectNode lastWrite = lastWrites.find(room.getId().toString(), session.userId(), session.deviceId());
+        ObjectNode lastWrite = findLastWrite(room, session);
         if (lastWrite != null
                 && content.has(LevelDocument.REVISION)
                 && lastWrite.path("content").path(LevelDocument.REVISION).equals(content.get(LevelDocument.REVISION))) {
@@ -80,6 +80,15 @@ public final class LevelEdits {
                 session.userId(),
                 session.deviceId());
         return event;
+    }
+
+    /** Returns the device's last write, or null if resolution has canceled it: the levels then have their earlier revision again. */
+    private @Nullable ObjectNode findLastWrite(Room room, Session session) {
+        ObjectNode write = lastWrites.find(room.getId().toString(), session.userId(), session.deviceId());
+        StateEvent event = write == null
+                ? null
+                : findLevelsEvent(room, EventId.parse(write.get("event_id").stringValue()));
+        return event != null && room.getCurrentState().isCanceled(event) ? null : write;
     }
 
     /** Returns the documents that the client may have edited, newest first. */

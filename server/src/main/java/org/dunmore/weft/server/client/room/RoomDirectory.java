@@ -168,6 +168,11 @@ public final class RoomDirectory {
         return offset > 0 ? page.put("prev_batch", Integer.toString(Math.max(0, offset - pageSize))) : page;
     }
 
+    /** Returns whether anybody may join or read a room. No other room is described to strangers, whoever has published it. */
+    static boolean isOpen(String joinRule, boolean isWorldReadable) {
+        return joinRule.equals("public") || isWorldReadable;
+    }
+
     private ObjectNode listLocalRooms(JsonFields query, boolean federatedOnly) {
         SearchTerms terms = new SearchTerms(query.getString("search_term", ""));
         Set<@Nullable String> roomTypes = parseRoomTypes(query);
@@ -175,6 +180,9 @@ public final class RoomDirectory {
         List<PublishedRooms.Listing> matches = query.getBoolean("third_party", false)
                 ? List.of()
                 : publishedRooms.selectListings(listing -> (listing.federated() || !federatedOnly)
+                        && isOpen(
+                                listing.json().get("join_rule").stringValue(),
+                                listing.json().get("world_readable").booleanValue())
                         && (terms.getWords().isEmpty() || terms.matchesText(listing.searchText()))
                         && (roomTypes.isEmpty() || roomTypes.contains(listing.roomType())));
         ObjectNode result = JsonFields.createObject().put("total", matches.size());

@@ -111,7 +111,8 @@ public final class SpaceRooms {
                 ? Membership.LEAVE
                 : room.getCurrentState().getMembership(userId);
         return membership == Membership.JOIN
-                        || membership == Membership.INVITE
+                        || (membership == Membership.INVITE
+                                && !context.gateway().isInviteWithdrawn(userId, room.getId()))
                         || (membership != Membership.BAN && isOpen(room))
                 ? describeRoom(room)
                 : null;
@@ -181,7 +182,7 @@ public final class SpaceRooms {
     }
 
     private static boolean isOpen(Room room) {
-        return room.getCurrentState().getJoinRule().equals("public") || RoomAccess.isWorldReadable(room);
+        return RoomDirectory.isOpen(room.getCurrentState().getJoinRule(), RoomAccess.isWorldReadable(room));
     }
 
     private ObjectNode describeRoom(Room room) {

@@ -39,15 +39,19 @@ public final class UserPublisher {
                         TimeUnit.SECONDS);
     }
 
+    /** Returns whether users who share no room with {@code userId} may find it. The ID of a bridge's user often has a phone number. */
+    static boolean isListed(ServerContext context, String userId) {
+        return context.config().client().applicationServices().stream()
+                .noneMatch(service -> service.users().reservesId(userId));
+    }
+
     private void readUsers() {
         if (!context.gateway().getServerLog().areRowsReady()) {
             return;
         }
         if (unreadUserIds.isEmpty() && context.config().federation().publishUsers()) {
-            // The ID of a bridge's user often has a phone number.
             accounts.listUserIds(AccountState.ACTIVE).stream()
-                    .filter(userId -> context.config().client().applicationServices().stream()
-                            .noneMatch(service -> service.users().reservesId(userId)))
+                    .filter(userId -> isListed(context, userId))
                     .forEach(unreadUserIds::add);
         }
         for (int count = 0; count < USERS_PER_STEP && !unreadUserIds.isEmpty(); count++) {

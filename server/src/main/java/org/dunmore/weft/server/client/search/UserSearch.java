@@ -92,7 +92,7 @@ public final class UserSearch {
         }
 
         private void examineLocalUser(String userId) {
-            if (accounts.canBeMember(userId)) {
+            if (accounts.canBeMember(userId) && UserPublisher.isListed(context, userId)) {
                 examineProfile(userId, profiles.getLocalProfile(userId));
             }
         }

@@ -172,6 +172,35 @@ class RelationsTest extends TwoServerRoom {
                 .isEqualTo(1);
     }
 
+    @Test
+    void editsAreRemovedWithTheirOriginalUntilTheRedactionIsCanceled() {
+        creator.setLevel(room, bob, 50);
+        EventId edit = sendChild(alice, "m.replace", root, "edit");
+        healServers();
+        assertThat(carol.readTexts(room)).containsExactly("root", "edit");
+        bob.redactEvent(room, root);
+        assertThat(carol.readTexts(room)).doesNotContain("root", "edit");
+        assertThat(carol.getEvent(room, edit).get("content")).isEmpty();
+
+        creator.setLevel(room, bob, 0);
+        healServers();
+        assertThat(carol.readTexts(room)).containsExactly("root", "edit");
+    }
+
+    @Test
+    void editIsVisibleOnlyToReadersOfItsOriginal() {
+        creator.setState(room, EventTypes.HISTORY_VISIBILITY, "", "{'history_visibility':'joined'}");
+        EventId secret = alice.sendText(room, "secret");
+        TestUser guest = west.getUser("guest");
+        guest.joinRoom(room);
+        EventId edit = sendChild(alice, "m.replace", secret, "secret edited");
+        sendChild(alice, "m.replace", alice.sendText(room, "greeting"), "greeting edited");
+
+        assertThat(guest.readTexts(room)).containsExactly("root", "greeting", "greeting edited");
+        assertThat(guest.get(room, "/event/" + edit).status()).isEqualTo(404);
+        assertThat(creator.readTexts(room)).contains("secret edited");
+    }
+
     private EventId sendChild(TestUser sender, String relationType, EventId parentId, String text) {
         String content = "{'body':'%s','m.new_content':{},'m.relates_to':{'rel_type':'%s','event_id':'%s'}}"
                 .formatted(text, relationType, parentId);
