@@ -121,6 +121,29 @@ class RemoteReceiptTest extends FederationFixture {
                 .contains("@carol:north"));
     }
 
+    @Test
+    void countFollowsTheGrowthOfTheRoomARestartAndADeparture() throws Exception {
+        String firstId = sendMessage(carol, Map.of("body", "first"));
+        String secondId = sendMessage(carol, Map.of("body", "second"));
+        awaitEqualRooms();
+        federation.stopServer("north");
+        sendReceipt(bob, firstId);
+        List<JsonClient> readers = IntStream.range(0, ReceiptGate.MAX_NAMED_READERS)
+                .mapToObj(index -> federation.registerUser("south", "reader" + index))
+                .toList();
+        readers.forEach(reader -> TrainingRun.joinRoom(reader, roomId, "north"));
+        federation.startServer("north");
+        waitUntil(() -> countReaders(firstId) == 1);
+
+        sendReceipt(readers.getFirst(), secondId);
+        federation.stopServer("south");
+        federation.startServer("south");
+        waitUntil(() -> countReaders(secondId) == 1);
+
+        readers.getFirst().post("/rooms/" + roomId + "/leave", Map.of());
+        waitUntil(() -> countReaders(secondId) == 0);
+    }
+
     private String sendMessage(JsonClient sender, Map<String, Object> properties) {
         Map<String, Object> content = new HashMap<>(properties);
         content.put("msgtype", "m.text");

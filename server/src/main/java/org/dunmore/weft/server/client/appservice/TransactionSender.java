@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.appservice;
 
+import java.net.ConnectException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -165,10 +166,14 @@ final class TransactionSender {
     private void sendTransaction(TransactionSource source, Transaction transaction) {
         CompletableFuture<?> preparation = context.commitGate().awaitDurable();
         for (String userId : transaction.getInviteeIds()) {
-            // The invite is sent whatever the answer is, so that a failing query blocks no event.
+            // The invite is sent whatever the answer is, so that a failing query blocks no event. But a service
+            // that starts between a refused connection and the transaction must still be asked.
             preparation = preparation.thenCompose(_ -> accounts.hasUser(userId)
                     ? CompletableFuture.completedFuture(null)
-                    : client.queryUser(userId).exceptionally(_ -> null));
+                    : client.queryUser(userId)
+                            .exceptionallyCompose(failure -> failure.getCause() instanceof ConnectException
+                                    ? CompletableFuture.failedFuture(failure)
+                                    : CompletableFuture.completedFuture(null)));
         }
         var _ = preparation
                 .thenCompose(_ -> client.putTransaction(transaction.computeId(), transaction.renderBody()))

@@ -154,7 +154,7 @@ final class SlidingExchange implements SyncExchange {
                         listCounts,
                         request.hasAccountData(),
                         device.getNextKeyCursor()));
-        return response.finishResponse(position, request.transactionId(), listCounts, sections, device);
+        return response.finishResponse(position, listCounts, sections, device);
     }
 
     /** Returns the rooms in a range or a subscription. Adds each invite that passes a list's filter to {@code inviteRoomIds}. */

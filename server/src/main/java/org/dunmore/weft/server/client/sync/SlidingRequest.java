@@ -27,7 +27,6 @@ import tools.jackson.databind.JsonNode;
  */
 record SlidingRequest(
         String connectionId,
-        @Nullable String transactionId,
         Map<String, ListConfig> lists,
         Map<RoomId, RoomConfig> subscriptions,
         List<RoomId> unsubscribedRoomIds,
@@ -119,7 +118,6 @@ record SlidingRequest(
         JsonFields toDevice = extensions.getObjectOrEmpty("to_device");
         SlidingRequest request = new SlidingRequest(
                 Objects.requireNonNullElse(body.findString("conn_id", MAX_ID_BYTES), ""),
-                body.findString("txn_id", MAX_ID_BYTES),
                 lists,
                 subscriptions,
                 parseRoomIds(body.getStrings("unsubscribe_rooms")),

@@ -77,11 +77,7 @@ final class SlidingResponse {
     }
 
     Response finishResponse(
-            String position,
-            @Nullable String transactionId,
-            Map<String, Integer> listCounts,
-            SyncResponse sections,
-            DeviceExtensions device) {
+            String position, Map<String, Integer> listCounts, SyncResponse sections, DeviceExtensions device) {
         sections.closedRooms.forEach((roomId, member) -> {
             output.beginObject(roomId.toString())
                     .writeString(
@@ -95,9 +91,6 @@ final class SlidingResponse {
         });
         sections.invites.writeSlidingRooms(output, time.getWallMillis());
         output.endObject().writeString("pos", position);
-        if (transactionId != null) {
-            output.writeString("txn_id", transactionId);
-        }
         if (sections.isRolledBack) {
             output.writeBoolean("org.dunmore.weft.rolled_back", true);
         }

@@ -342,10 +342,10 @@ final class SyncBatch {
 
     private void addUpdate(PlannedRoom planned, RoomReader reader, RoomUpdate update) {
         Room room = reader.getRoom();
-        update.readUserData(
-                planned.progress.cursor() == null || planned.options.resendsRoom()
-                        ? 0
-                        : planned.progress.streamPosition());
+        long streamPosition = planned.progress.cursor() == null || planned.options.resendsRoom()
+                ? 0
+                : planned.progress.streamPosition();
+        update.readUserData(streamPosition);
         response.byteCount += update.getByteCount();
         timelineRoomIds.add(room.getId());
         if (!reader.access().isJoined()
@@ -361,7 +361,10 @@ final class SyncBatch {
                     room.getNumber(),
                     new RoomProgress(
                             planned.progress.changeNumber(),
-                            services.timeline().userData().getStreamPosition(),
+                            // A former member gets no receipts, which are still due after a rejoin.
+                            reader.access().isJoined()
+                                    ? services.timeline().userData().getStreamPosition()
+                                    : streamPosition,
                             update.getCursor()));
         } else {
             completeRoom(room, update.getCursor());

@@ -300,10 +300,13 @@ final class SyncRegistry {
         if (room != null && room.getStateGraph().namesUser(userId)) {
             handleRoomChange(room);
         }
-        SyncUser user = usersById.get(userId);
+        boolean changesRules =
+                roomId == null && userData.getPushRules(userId).getStreamPosition() == userData.getStreamPosition();
+        // A client may hold counts from before this start.
+        SyncUser user = changesRules ? getUser(userId) : usersById.get(userId);
         if (user != null && roomId == null) {
             user.streamPosition = userData.getStreamPosition();
-            if (userData.getPushRules(userId).getStreamPosition() == user.streamPosition) {
+            if (changesRules) {
                 user.roomNumbers
                         .intStream()
                         .filter(this::hasRoom)

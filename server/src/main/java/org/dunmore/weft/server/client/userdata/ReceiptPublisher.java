@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -26,10 +27,23 @@ final class ReceiptPublisher {
     private final Function<Room, RoomView> views;
     private final Set<RoomId> scheduledRoomIds = new HashSet<>();
 
+    /** The scheduled rooms in which a user has sent a receipt. */
+    private final Set<RoomId> readRoomIds = new HashSet<>();
+
     ReceiptPublisher(ServerContext context, Receipts receipts, Function<Room, RoomView> views) {
         this.context = context;
         this.receipts = receipts;
         this.views = views;
+        context.feed().addStateListener(this::handleStateChange);
+        // A stop may have ended the timer of any count.
+        context.rooms().getRooms().forEach(this::handleStateChange);
+    }
+
+    /** A change of the members can change a count, or whether the room has counts or names. */
+    private void handleStateChange(Room room) {
+        if (room.getStateGraph().getCommittedEventCount() > ReceiptGate.MAX_NAMED_READERS) {
+            scheduleReview(room, /* awaitsRows= */ true);
+        }
     }
 
     void publishReceipt(Room room, String userId) {
@@ -38,28 +52,67 @@ final class ReceiptPublisher {
             return;
         }
         if (ReceiptGate.namesReaders(room)) {
-            findLongestPrefix(room, userId)
-                    .ifPresent(prefix -> context.gateway()
-                            .getReceipts()
-                            .publishReceipt(room, userId, List.of(prefix.toRange(views.apply(room)))));
-        } else if (scheduledRoomIds.add(room.getId())) {
-            var _ = context.eventLoop().schedule(() -> publishCounts(room), COUNT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            publishName(room, userId);
+        } else {
+            scheduleReview(room, /* awaitsRows= */ false);
         }
     }
 
-    private void publishCounts(Room room) {
+    private void publishName(Room room, String userId) {
+        findLongestPrefix(room, userId)
+                .ifPresent(prefix -> publishRanges(room, userId, List.of(prefix.toRange(views.apply(room)))));
+    }
+
+    private void publishRanges(Room room, String subject, List<ReadRange> ranges) {
+        ReceiptGate gate = context.gateway().getReceipts();
+        ReadReceipt published = gate.findReceipt(room, subject);
+        if (!ranges.equals(published == null ? List.of() : published.ranges())) {
+            gate.publishReceipt(room, subject, ranges);
+        }
+    }
+
+    /** With {@code awaitsRows}, the review waits while receipts may be returning after a data loss. */
+    private void scheduleReview(Room room, boolean awaitsRows) {
+        if (!awaitsRows) {
+            readRoomIds.add(room.getId());
+        }
+        if (scheduledRoomIds.add(room.getId())) {
+            var _ = context.eventLoop().schedule(() -> reviewRoom(room), COUNT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Publishes what differs from the present receipts of the joined local users. */
+    private void reviewRoom(Room room) {
         scheduledRoomIds.remove(room.getId());
-        if (room.isDeleted() || !context.commitGate().isStorageAvailable()) {
+        boolean isRead = readRoomIds.remove(room.getId());
+        if (room.isDeleted()
+                || !room.getServers().isFederated()
+                || !room.getServers().isJoined(context.serverName())) {
             return;
         }
-        List<ReadPrefix> prefixes = receipts.listJoinedReaders(room).stream()
-                .filter(userId -> Identifiers.isUserOfServer(userId, context.serverName()))
+        if (!context.commitGate().isStorageAvailable()
+                || (!isRead && context.gateway().getServerLog().mayLackRows())) {
+            scheduleReview(room, !isRead);
+        } else if (ReceiptGate.namesReaders(room)) {
+            streamLocalReaders(room).forEach(userId -> publishName(room, userId));
+        } else {
+            publishCounts(room);
+        }
+    }
+
+    private Stream<String> streamLocalReaders(Room room) {
+        return receipts.listJoinedReaders(room).stream()
+                .filter(userId -> Identifiers.isUserOfServer(userId, context.serverName()));
+    }
+
+    private void publishCounts(Room room) {
+        List<ReadPrefix> prefixes = streamLocalReaders(room)
                 .flatMap(userId -> findLongestPrefix(room, userId).stream())
                 .toList();
         List<ReadRange> ranges = groupPrefixes(prefixes).stream()
                 .map(group -> group.toRange(views.apply(room)))
                 .toList();
-        context.gateway().getReceipts().publishReceipt(room, context.serverName(), ranges);
+        publishRanges(room, context.serverName(), ranges);
     }
 
     /** Divides users into at most {@link ReadReceipt#MAX_RANGES} groups, each with what all of its users have read. */

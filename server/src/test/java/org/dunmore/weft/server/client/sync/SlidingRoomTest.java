@@ -34,4 +34,11 @@ class SlidingRoomTest extends TwoServerRoom {
                 .isEqualTo(
                         alice.getEvent(room, messageId).get("origin_server_ts").longValue());
     }
+
+    @Test
+    void transactionIdIsNotEchoedBecauseNoParameterIsSticky() {
+        client.body = "{'txn_id':'1','extensions':{'to_device':{'enabled':true}}}";
+
+        assertThat(client.syncOnce().has("txn_id")).isFalse();
+    }
 }
