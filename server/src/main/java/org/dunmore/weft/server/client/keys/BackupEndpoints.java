@@ -33,6 +33,10 @@ final class BackupEndpoints {
     private static final int MAX_AUTH_DATA_BYTES = 32 << 10;
     private static final int MAX_KEY_BYTES = 4096;
     private static final String VERSION = "version";
+
+    /** In place of a user ID, it starts the key of the row with a user's deleted versions. */
+    private static final String DELETED_KEY = "deleted";
+
     private static final String ALGORITHM = "algorithm";
     private static final String AUTH_DATA = "auth_data";
 
@@ -65,8 +69,16 @@ final class BackupEndpoints {
     private Response createVersion(Request request, Session session) {
         ObjectNode row = parseVersion(JsonFields.parseBody(request));
         versions.requireCountBelow(MAX_VERSIONS_PER_USER, "backup versions for a user", session.userId());
-        String version = Long.toString(SerialNumbers.createNumber(
-                context.gateway().getReplicatedStore(), context.time().getWallMillis()));
+        // After a wipe the serial numbers restart from the clock, and the highest version is the current one.
+        long lastVersion = Stream.concat(
+                        streamBackups(session).map(Backup::version), listDeletedVersions(session.userId()).stream())
+                .mapToLong(Long::parseLong)
+                .max()
+                .orElse(0);
+        String version = Long.toString(Math.max(
+                lastVersion + 1,
+                SerialNumbers.createNumber(
+                        context.gateway().getReplicatedStore(), context.time().getWallMillis())));
         versions.put(row.put(VERSION, version), session.userId(), version);
         return Response.fromJson(Map.of(VERSION, version));
     }
@@ -90,11 +102,26 @@ final class BackupEndpoints {
 
     /** The version is deleted last, so that a crash leaves no keys that no request can delete. */
     private CompletableFuture<Response> deleteVersion(Request request, Session session) {
-        Backup backup = getBackup(session, request.getPathParameter(VERSION));
+        String version = request.getPathParameter(VERSION);
+        if (listDeletedVersions(session.userId()).contains(version)) {
+            return CompletableFuture.completedFuture(Response.EMPTY_OBJECT);
+        }
+        Backup backup = getBackup(session, version);
         return keys.deleteKeys(backup, List.of()).thenApply(_ -> {
+            ObjectNode row = JsonFields.createObject();
+            Stream.concat(Stream.of(version), listDeletedVersions(backup.userId()).stream())
+                    .limit(MAX_VERSIONS_PER_USER)
+                    .forEach(row.putArray(VERSION)::add);
+            versions.put(row, DELETED_KEY, backup.userId());
             versions.delete(backup.userId(), backup.version());
             return Response.EMPTY_OBJECT;
         });
+    }
+
+    /** Returns the versions that the user has deleted last, whose deletion a client may repeat. */
+    private List<String> listDeletedVersions(String userId) {
+        ObjectNode row = versions.findLocal(DELETED_KEY, userId);
+        return row == null ? List.of() : new JsonFields(row).getStrings(VERSION);
     }
 
     private Response getKeys(Request request, Session session) {
