@@ -283,7 +283,8 @@ public final class LogSalvage implements RowContext {
                 certificate,
                 replacedId,
                 row.isAccepted(),
-                chunk == null ? null : new SalvagedEvent.Stub(chunk.key(), row.getPosition() - chunk.startPosition()));
+                chunk == null ? null : new SalvagedEvent.Stub(chunk.key(), row.getPosition() - chunk.startPosition()),
+                false);
     }
 
     /** Returns null if the text is missing or evicted. */

@@ -47,6 +47,7 @@ public final class PendingRestrictions {
     private boolean requiresInvite;
     private boolean requiresMembership;
     private boolean hasEvents;
+    private boolean hasWaitingEvents;
 
     /** The servers with a joined or invited user who is not removed, in the state of {@link #indexedFrontier}. */
     private final Set<String> admittedServers = new HashSet<>();
@@ -59,6 +60,16 @@ public final class PendingRestrictions {
 
     /** Adds the next accepted event, in the order of the damaged log. {@code room} is null without its create event. */
     public void addEvent(EventBody body, @Nullable Room room) {
+        hasWaitingEvents |= addRestrictions(body, room);
+    }
+
+    /** Adds an event that will not be imported. It forbids no event that would replace it, and does not affect {@link #isEmpty}. */
+    public void addAbandonedEvent(EventBody body, Room room) {
+        addRestrictions(body, room);
+    }
+
+    /** Returns whether {@code body} is a state event, a redaction or an erasure event. */
+    private boolean addRestrictions(EventBody body, @Nullable Room room) {
         // Only a local event is known to follow every earlier event of the log, and so to prove that a removal has
         // ended.
         if (Identifiers.isUserOfServer(body.sender(), localServerName)) {
@@ -72,12 +83,24 @@ public final class PendingRestrictions {
         if (stateKey != null && room != null) {
             addStateEvent(body, stateKey, room);
         }
-        hasEvents |= stateKey != null || redactedId != null || body.type().equals(EventTypes.ERASURE);
+        boolean isRelevant =
+                stateKey != null || redactedId != null || body.type().equals(EventTypes.ERASURE);
+        hasEvents |= isRelevant;
+        return isRelevant;
+    }
+
+    /** Returns whether any waiting or abandoned event may restrict the room. */
+    public boolean hasEvents() {
+        return hasEvents;
+    }
+
+    public boolean redactsEvent(EventId eventId) {
+        return redactedIds.contains(eventId);
     }
 
     /** Returns whether no state event, redaction or erasure waits, so that the room's state is as it was before the damage. */
     public boolean isEmpty() {
-        return !hasEvents;
+        return !hasWaitingEvents;
     }
 
     /** Returns whether a waiting redaction or seal may cover the event. Whether it does can depend on the lost events. */
@@ -126,7 +149,10 @@ public final class PendingRestrictions {
         String target = Objects.requireNonNullElse(body.stateKey(), "");
         Membership membership = parseMembership(body);
         if (removesUser(body.sender())
-                || (removesUser(target) && membership != Membership.NONE && membership != Membership.BAN)) {
+                || (hasWaitingEvents
+                        && removesUser(target)
+                        && membership != Membership.NONE
+                        && membership != Membership.BAN)) {
             throw new UnauthorizedException("the user was removed from the room" + CAUSE);
         }
         if (requiresInvite
@@ -184,7 +210,7 @@ public final class PendingRestrictions {
         }
         return switch (body.type()) {
             // Its sender has not seen the waiting levels, and could undo them.
-            case EventTypes.POWER_LEVELS -> false;
+            case EventTypes.POWER_LEVELS -> !hasWaitingEvents && level >= levels.getRequiredLevel(body.type(), true);
             case EventTypes.SEAL -> level >= levels.getBanLevel();
             default ->
                 level >= levels.getRequiredLevel(body.type(), body.isState())

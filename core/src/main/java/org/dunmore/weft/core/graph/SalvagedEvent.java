@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param replacedId the latest earlier event of that log with the same type and state key, or {@link EventId#ZERO}
  * @param isAccepted the event's verdict in that log
  * @param stub null unless an archive holds the content and the signature, so that {@code event} does not match its ID
+ * @param isAbandoned whether no server has returned an ancestor, and no copy could be sent. {@code replacedId} is then the last
+ *     event with the same type and state key that the room had at that time
  */
 public record SalvagedEvent(
         Event event,
@@ -31,9 +33,11 @@ public record SalvagedEvent(
         byte[] certificate,
         EventId replacedId,
         boolean isAccepted,
-        @Nullable Stub stub) {
+        @Nullable Stub stub,
+        boolean isAbandoned) {
     private static final int ACCEPTED_FLAG = 1;
     private static final int STUB_FLAG = 2;
+    private static final int ABANDONED_FLAG = 4;
 
     /** Locates an entry of a {@link HistoryChunk}. {@code offset} is relative to the chunk's first event. */
     public record Stub(byte[] chunkKey, int offset) {}
@@ -64,7 +68,8 @@ public record SalvagedEvent(
                 certificate,
                 replacedId,
                 (flags & ACCEPTED_FLAG) != 0,
-                (flags & STUB_FLAG) != 0 ? new Stub(in.readBytes(Sha256.BYTES), in.readVarint()) : null);
+                (flags & STUB_FLAG) != 0 ? new Stub(in.readBytes(Sha256.BYTES), in.readVarint()) : null,
+                (flags & ABANDONED_FLAG) != 0);
     }
 
     /** Returns whether the fields of {@code event} hash to the ID that it states. */
@@ -93,7 +98,11 @@ public record SalvagedEvent(
     }
 
     public SalvagedEvent replaceEvent(Event replacement) {
-        return new SalvagedEvent(replacement, signature, certificate, replacedId, isAccepted, stub);
+        return new SalvagedEvent(replacement, signature, certificate, replacedId, isAccepted, stub, isAbandoned);
+    }
+
+    public SalvagedEvent markAbandoned(EventId lastIdOfKey) {
+        return new SalvagedEvent(event, signature, certificate, lastIdOfKey, isAccepted, stub, true);
     }
 
     /** Returns this event with the content and the signature of {@code entry}. An erased event stays erased. */
@@ -106,7 +115,8 @@ public record SalvagedEvent(
                 certificate,
                 replacedId,
                 isAccepted,
-                null);
+                null,
+                isAbandoned);
     }
 
     public void write(ByteWriter out) {
@@ -122,7 +132,8 @@ public record SalvagedEvent(
         Optional.ofNullable(body.erasure()).ifPresent(erasure -> erasure.write(out));
         out.writeSizedBytes(signature == null ? new byte[0] : signature).writeSizedBytes(certificate);
         replacedId.write(out);
-        out.writeByte((isAccepted ? ACCEPTED_FLAG : 0) | (stub != null ? STUB_FLAG : 0));
+        out.writeByte(
+                (isAccepted ? ACCEPTED_FLAG : 0) | (stub != null ? STUB_FLAG : 0) | (isAbandoned ? ABANDONED_FLAG : 0));
         if (stub != null) {
             out.writeBytes(stub.chunkKey).writeVarint(stub.offset);
         }

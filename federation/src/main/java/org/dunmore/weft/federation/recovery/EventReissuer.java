@@ -2,15 +2,20 @@ package org.dunmore.weft.federation.recovery;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedEvent;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -23,19 +28,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the salvaged events of local users in one room again, as new events. They follow an event that no member has, so no
- * server can accept them as they are.
+ * server can accept them as they are. It publishes no text that was redacted, sealed or expired, and deletes no other.
  */
 public final class EventReissuer {
     private static final Pattern EVENT_ID = Pattern.compile("\\$[\\w-]{43}");
 
     private final NodeContext context;
     private final Room room;
-    private int reissuedCount;
-    private int droppedCount;
+    private final PendingRestrictions restrictions;
 
-    EventReissuer(NodeContext context, Room room) {
+    /** Retention has hidden the events up to this one. Null once it is passed, or if it does not wait. */
+    private @Nullable EventId lastExpiredId;
+
+    private int reissuedCount;
+    private int abandonedCount;
+    private int destroyedCount;
+
+    /** {@code restrictions} are those of all events that wait for the room. */
+    EventReissuer(NodeContext context, Room room, PendingRestrictions restrictions, @Nullable EventId lastExpiredId) {
         this.context = context;
         this.room = room;
+        this.restrictions = restrictions;
+        this.lastExpiredId = lastExpiredId;
     }
 
     /** Returns up to {@code maxCount} IDs of the room's events that were sent again, after {@code previousId} if there is one. */
@@ -51,26 +65,71 @@ public final class EventReissuer {
                 .toList();
     }
 
-    /** Another server's event is left to its origin, and one without content or sender needs no replacement. */
-    void reissueEvent(SalvagedEvent salvaged) {
-        EventBody body = salvaged.event().body();
-        byte[] key = createKey(room.getId(), salvaged.event().id().toString());
-        if (!Identifiers.isUserOfServer(body.sender(), context.getServerName())
-                || context.store().get(key) != null) {
-            return;
+    /** Returns the event in the form in which it stays stored, or null if it was sent again or has no content to keep. */
+    @Nullable
+    SalvagedEvent reissueEvent(SalvagedEvent salvaged) {
+        Event event = salvaged.event();
+        boolean isExpired = lastExpiredId != null && !event.body().isState();
+        if (event.id().equals(lastExpiredId)) {
+            lastExpiredId = null;
         }
+        byte[] key = createKey(room.getId(), event.id().toString());
+        if (salvaged.isAbandoned()) {
+            return salvaged;
+        }
+        if (event.body().isMerge() || context.store().get(key) != null) {
+            return null;
+        }
+        if (salvaged.stub() != null) {
+            // Every archive has lost its content.
+            destroyedCount++;
+            return null;
+        }
+        boolean isLocal = Identifiers.isUserOfServer(event.body().sender(), context.getServerName());
+        EventBody body = isExpired || restrictions.redactsEvent(event.id())
+                ? event.body()
+                        .eraseContent(
+                                event.body().erasure() == null
+                                        ? null
+                                        : event.body().erasure().proof())
+                : event.body();
         if (body.erasure() != null && body.content().length == 0) {
-            // Its erasure event is dropped too, so this row repeats the erasure if the event returns.
-            context.store().put(key, salvaged.event().id().toBytes());
-            return;
+            if (isLocal && event.body().erasure() != null) {
+                // Its erasure event is dropped too, so this row repeats the erasure if the event returns.
+                context.store().put(key, event.id().toBytes());
+            }
+            return null;
         }
-        StoredEvent event = replacesSameState(salvaged) ? authorCopy(body) : null;
-        if (event == null) {
-            droppedCount++;
-        } else {
+        boolean isSealed =
+                body.erasure() == null && !body.isState() && restrictions.hidesEvent(event.id(), body.sender());
+        StoredEvent copy = isLocal && !isSealed && replacesSameState(salvaged) ? authorCopy(body) : null;
+        if (copy != null) {
             reissuedCount++;
-            context.store().put(key, event.getId().toBytes());
+            context.store().put(key, copy.getId().toBytes());
+            return null;
         }
+        abandonedCount++;
+        SalvagedEvent abandoned = salvaged.replaceEvent(event.replaceBody(body))
+                .markAbandoned(AbandonedRestrictions.findLastReplacement(room, body));
+        StoredEvent leave = salvaged.isAccepted() && replacesSameState(salvaged) ? authorLeave(body) : null;
+        if (leave != null) {
+            context.store().put(key, leave.getId().toBytes());
+        }
+        return abandoned;
+    }
+
+    /** If {@code body} kicks or bans a local user, ends that membership in the user's own name. */
+    private @Nullable StoredEvent authorLeave(EventBody body) {
+        Membership membership = PendingRestrictions.parseMembership(body);
+        String userId = Objects.requireNonNullElse(body.stateKey(), "");
+        return (membership == Membership.LEAVE || membership == Membership.BAN)
+                        && Identifiers.isUserOfServer(userId, context.getServerName())
+                ? authorCopy(new EventBody(
+                        userId,
+                        EventTypes.MEMBER,
+                        userId,
+                        "{\"membership\":\"leave\"}".getBytes(StandardCharsets.UTF_8)))
+                : null;
     }
 
     void reportLoss() {
@@ -78,9 +137,14 @@ public final class EventReissuer {
                         context.scheduler().getWallMillis(),
                         DamageReport.Outcome.LOST,
                         room.getId().toString(),
-                        "has lost events that no member holds. Of its local users' later events, " + reissuedCount
-                                + " were sent again with new IDs, and " + droppedCount
-                                + " conflict with the room's state and are lost")
+                        "has lost events that no member holds. Of the later events, " + reissuedCount
+                                + " were sent again with new IDs"
+                                + (destroyedCount == 0 ? "" : ". No archive has the contents of " + destroyedCount)
+                                + (abandonedCount == 0
+                                        ? ""
+                                        : ". " + abandonedCount
+                                                + " are other servers', sealed, or no longer authorized. Read them with GET /_weft/admin/v1/rooms/"
+                                                + room.getId() + "/salvaged"))
                 .writeTo(context.store());
     }
 

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.recovery;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -49,6 +50,9 @@ public final class SalvageImporter {
     /** The last pass of a room, which began at {@code roomLength}. */
     private record Progress(SalvagePass pass, int roomLength, long nextPassMillis) {}
 
+    /** {@code restrictions} were last applied at {@code frontier}. */
+    private record SettledRoom(AbandonedRestrictions restrictions, int frontier) {}
+
     private final NodeContext context;
     private final Replicator replicator;
     private final RoomRecovery recovery;
@@ -58,6 +62,9 @@ public final class SalvageImporter {
     private final Alarm alarm;
     private final SequencedSet<RoomId> unvisitedRoomIds;
     private final Map<RoomId, Progress> waitingRooms = new LinkedHashMap<>();
+
+    /** The rooms that have abandoned events, and none that waits. */
+    private final Map<RoomId, SettledRoom> settledRooms = new HashMap<>();
 
     /** A further pass starts only while all of these wait for an archive. */
     private final Map<RoomId, RunningPass> runningPasses = new LinkedHashMap<>();
@@ -90,8 +97,35 @@ public final class SalvageImporter {
             recovery.setSalvageImporter(importer);
             importer.unvisitedRoomIds.forEach(
                     roomId -> context.rooms().setRestrictions(roomId, PendingRestrictions.UNREAD));
+            context.rooms().addAppendListener(importer::handleAppend);
+            context.rooms().addDeletionListener(importer::deleteAbandonedEvents);
             importer.alarm.wakeNow();
         }
+    }
+
+    private void handleAppend(Room room) {
+        SettledRoom settled = settledRooms.get(room.getId());
+        if (settled != null && settled.frontier != room.getCurrentFrontier()) {
+            settledRooms.put(room.getId(), new SettledRoom(settled.restrictions, room.getCurrentFrontier()));
+            context.scheduler().scheduleAction(0, () -> {
+                if (!room.isDeleted()) {
+                    PendingRestrictions restrictions = new PendingRestrictions(context.getServerName());
+                    settled.restrictions.applyTo(restrictions, room);
+                    setRestrictions(room.getId(), restrictions);
+                }
+            });
+        }
+    }
+
+    private void deleteAbandonedEvents(Room room) {
+        if (settledRooms.remove(room.getId()) != null) {
+            SalvagedEvents.deleteEvents(context.store(), room.getId());
+            context.rooms().setRestrictions(room.getId(), PendingRestrictions.NONE);
+        }
+    }
+
+    private void setRestrictions(RoomId roomId, PendingRestrictions restrictions) {
+        context.rooms().setRestrictions(roomId, restrictions.hasEvents() ? restrictions : PendingRestrictions.NONE);
     }
 
     /** Returns whether an answer about the room, or about all rooms if it is null, could contradict an event on this disk. */
@@ -154,7 +188,9 @@ public final class SalvageImporter {
                 return createPass(room.getId(), null);
             }
             if (isGapFinal(room, progress.pass)) {
-                return createPass(room.getId(), new EventReissuer(context, room));
+                return createPass(
+                        room.getId(),
+                        new EventReissuer(context, room, progress.pass.restrictions, progress.pass.lastExpiredId));
             }
         }
         return null;
@@ -204,8 +240,18 @@ public final class SalvageImporter {
     }
 
     private void applyRestrictions(SalvagePass pass) {
-        PendingRestrictions restrictions = pass.restrictions.isEmpty() ? PendingRestrictions.NONE : pass.restrictions;
-        context.rooms().setRestrictions(pass.roomId, pass.lackedRoom ? PendingRestrictions.UNREAD : restrictions);
+        Room room = context.rooms().findRoom(pass.roomId);
+        if (room != null && pass.hasAbandonedEvents) {
+            pass.abandonedRestrictions.applyTo(pass.restrictions, room);
+            if (pass.remainingCount == 0) {
+                settledRooms.put(pass.roomId, new SettledRoom(pass.abandonedRestrictions, room.getCurrentFrontier()));
+            }
+        }
+        if (pass.lackedRoom) {
+            context.rooms().setRestrictions(pass.roomId, PendingRestrictions.UNREAD);
+        } else {
+            setRestrictions(pass.roomId, pass.restrictions);
+        }
         if (getRoomLength(pass.roomId) > 0) {
             replicator.openReplica(pass.roomId).wakeOutboundStreams();
         } else if (pass.lackedRoom) {

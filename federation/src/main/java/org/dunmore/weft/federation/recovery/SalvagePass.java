@@ -9,11 +9,13 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedEvent;
+import org.dunmore.weft.core.graph.SalvagedExpiry;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.Replicator;
@@ -43,11 +45,19 @@ final class SalvagePass {
     /** Whether a stub remains whose content an archive may still return. */
     boolean awaitsArchive;
 
+    /** The last event that retention had hidden, if it remains. */
+    @Nullable
+    EventId lastExpiredId;
+
+    final AbandonedRestrictions abandonedRestrictions;
+    boolean hasAbandonedEvents;
+
     final StubResolver stubs;
 
     private final NodeContext context;
     private final Replicator replicator;
     private final @Nullable EventReissuer reissuer;
+    private final @Nullable SalvagedExpiry expiry;
     private byte @Nullable [] key;
     private @Nullable OfflinePackImport runningImport;
     private boolean hasReissued;
@@ -55,7 +65,7 @@ final class SalvagePass {
     /** Whether the row at {@link #key} is processed again once {@link #stubs} has fetched its contents. */
     private boolean isSuspended;
 
-    /** With a {@code reissuer}, no event remains. */
+    /** With a {@code reissuer}, only abandoned events remain, and those from the first row on that awaits an archive. */
     SalvagePass(
             NodeContext context,
             Replicator replicator,
@@ -68,6 +78,8 @@ final class SalvagePass {
         this.roomId = roomId;
         this.reissuer = reissuer;
         restrictions = new PendingRestrictions(context.getServerName());
+        abandonedRestrictions = new AbandonedRestrictions(context.getServerName());
+        expiry = SalvagedExpiry.findExpiry(context.store(), roomId);
     }
 
     /** Returns whether work remains. */
@@ -111,10 +123,7 @@ final class SalvagePass {
                 .toList();
         SalvagedChunk chunk = SalvagedChunk.compareWithRoom(
                 events, room, context.identity().certificate().key());
-        if (mayImport
-                && !isSuspended
-                && reissuer == null
-                && chunk.absentEvents().stream().anyMatch(stubs::awaitsArchive)) {
+        if (mayImport && !isSuspended && chunk.absentEvents().stream().anyMatch(stubs::awaitsArchive)) {
             stubs.startFetches(storedEvents);
             isSuspended = true;
             return;
@@ -125,15 +134,16 @@ final class SalvagePass {
                     replicator.openReplica(roomId),
                     context.getServerName(),
                     PackCodec.encode(chunk.createPack(context.identity())));
-        } else if (reissuer != null) {
-            hasReissued |= !chunk.absentEvents().isEmpty();
-            // Every archive has lost the content of a stub that remains here.
-            List<SalvagedEvent> readableEvents = chunk.absentEvents().stream()
-                    .filter(event -> event.stub() == null)
+        } else if (reissuer != null
+                && !awaitsArchive
+                && chunk.absentEvents().stream().noneMatch(stubs::awaitsArchive)) {
+            hasReissued |= !chunk.absentEvents().stream().allMatch(SalvagedEvent::isAbandoned);
+            List<SalvagedEvent> abandonedEvents = chunk.absentEvents().stream()
+                    .flatMap(salvaged -> Stream.ofNullable(reissuer.reissueEvent(salvaged)))
                     .toList();
-            readableEvents.forEach(reissuer::reissueEvent);
-            keepEventsWithoutSender(readableEvents);
-            context.store().delete(chunkKey);
+            keepEventsWithoutSender(chunk.absentEvents());
+            abandonedEvents.forEach(salvaged -> recordRemaining(salvaged, room));
+            SalvagedEvents.writeChunk(context.store(), chunkKey, abandonedEvents);
         } else {
             chunk.absentEvents().forEach(salvaged -> recordRemaining(salvaged, room));
             if (chunk.absentEvents().size() < events.size()) {
@@ -146,6 +156,7 @@ final class SalvagePass {
     private void keepEventsWithoutSender(List<SalvagedEvent> events) {
         List<SalvagedEvent> keptEvents = events.stream()
                 .filter(salvaged -> salvaged.lacksSender()
+                        && salvaged.stub() == null
                         && salvaged.event()
                                 .origin()
                                 .equals(context.identity().certificate().key()))
@@ -166,6 +177,14 @@ final class SalvagePass {
 
     private void recordRemaining(SalvagedEvent salvaged, @Nullable Room room) {
         EventBody body = salvaged.event().body();
+        if (salvaged.isAbandoned()) {
+            hasAbandonedEvents = true;
+            abandonedRestrictions.addEvent(salvaged);
+            return;
+        }
+        if (expiry != null && expiry.lastExpiredId().equals(salvaged.event().id())) {
+            lastExpiredId = expiry.lastExpiredId();
+        }
         remainingCount++;
         awaitsArchive |= stubs.awaitsArchive(salvaged);
         lackedRoom |= room == null;

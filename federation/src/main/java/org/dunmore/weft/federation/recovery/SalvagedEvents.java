@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The events that were read from a damaged or replaced store and that the rooms of this one do not hold yet. Each row is a
- * chunk that fits into one pack. {@link SalvageImporter} empties the table.
+ * chunk that fits into one pack. {@link SalvageImporter} leaves only abandoned events.
  */
 public final class SalvagedEvents {
     private static final Compression COMPRESSION = new Compression(1, 4096);
@@ -135,6 +135,11 @@ public final class SalvagedEvents {
     public static List<SalvagedEvent> readChunk(KeyValueStore store, byte[] key) {
         return Compression.openBlock(new ByteReader(requireNonNull(store.get(key))), Integer.MAX_VALUE)
                 .readList(Integer.MAX_VALUE, "event count", SalvagedEvent::read);
+    }
+
+    static void deleteEvents(KeyValueStore store, RoomId roomId) {
+        store.listKeys(createKey(roomId, 0), createKey(roomId, Integer.MAX_VALUE), Integer.MAX_VALUE)
+                .forEach(store::delete);
     }
 
     /** Deletes the row if {@code events} is empty. */

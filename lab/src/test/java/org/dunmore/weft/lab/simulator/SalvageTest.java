@@ -48,15 +48,8 @@ class SalvageTest {
         fixture.setMembership(0, 1, "ban");
         List<EventId> expectedIds = fixture.listEventIds(0);
 
-        fixture.restartServer(0, server -> {
-            SimulatedServer.Snapshot replaced = server.takeSnapshot();
-            if (restoresBackup) {
-                server.restoreBackup(backup);
-            } else {
-                server.wipeDisk();
-            }
-            server.salvageEvents(replaced);
-        });
+        fixture.restartServer(
+                0, restoresBackup ? server -> restoreOverData(server, backup) : SalvageTest::rebuildStore);
         simulation.runFor(5000);
 
         assertThat(fixture.listEventIds(0)).containsAll(expectedIds);
@@ -139,7 +132,13 @@ class SalvageTest {
                 .hasSize(2);
     }
 
-    private static void rebuildStore(SimulatedServer server) {
+    private static void restoreOverData(SimulatedServer server, SimulatedServer.Snapshot backup) {
+        SimulatedServer.Snapshot replaced = server.takeSnapshot();
+        server.restoreBackup(backup);
+        server.salvageEvents(replaced);
+    }
+
+    static void rebuildStore(SimulatedServer server) {
         SimulatedServer.Snapshot replaced = server.takeSnapshot();
         server.wipeDisk();
         server.restoreBackup(server.takeSnapshot());

@@ -1,8 +1,10 @@
 package org.dunmore.weft.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
@@ -83,12 +86,10 @@ class DataLossParityTest extends FederationFixture {
             Table.NOTICE_ROOMS,
             Table.REPORTED_CHANGES,
             Table.ROOM_TOMBSTONES,
-            Table.VERIFIED_FORWARDS,
             Table.EVICTED_CHUNKS,
             Table.HOSTED_CHUNKS,
             Table.HOSTED_CHUNK_TOTALS,
             Table.SIGNED_MASTER_KEYS,
-            Table.PUSHERS,
             Table.PENDING_PUSHES,
             Table.PUSHED_INVITES,
             Table.BACKUP_KEY_OVERFLOW,
@@ -102,6 +103,13 @@ class DataLossParityTest extends FederationFixture {
     @BeforeEach
     void createBackup() throws Exception {
         data = directory.resolve("north/data");
+        federation.stopServer("north");
+        federation.editConfig(
+                "north",
+                "# push_gateways = [\"https://ntfy.example.org\"]",
+                "push_gateways = [\""
+                        + URI.create(alice.baseUrl()).resolve("/").toString().replaceFirst("/$", "") + "\"]");
+        federation.startServer("north");
         recoveryKey = replaceRecoveryKey();
         bob = addSouth();
         String address = HostAndPort.format(ServerConfig.load(federation.getConfigFile("south"))
@@ -144,6 +152,51 @@ class DataLossParityTest extends FederationFixture {
                         table.getKind() != Table.Kind.DERIVED && listKeys(table).isEmpty())
                 .as("fill a new table in PopulatedServer, with a request that shows its rows")
                 .isSubsetOf(UNFILLED_TABLES);
+    }
+
+    @Test
+    void deletionOfARoomChangesNoOtherAnswerAndLeavesOnlyTheDeclaredRows() throws Exception {
+        setErasureQuarantine("north", 0);
+        PopulatedServer populated = populateNorth();
+        Map<String, String> expected = populated.collectAnswers(true);
+        String deletedId = TrainingRun.createRoom(bob, "Deleted");
+        String roomPath = "/rooms/" + deletedId;
+        TrainingRun.joinRoom(alice, deletedId, "south");
+        TrainingRun.sendMessages(alice, deletedId, 300);
+        String eventId = bob.sendRequest("PUT", roomPath + "/send/m.room.message/1", Map.of("body", "text"))
+                .path("event_id")
+                .asString();
+        waitUntil(() -> alice.get(roomPath + "/event/" + eventId).has("event_id"));
+        alice.post(roomPath + "/receipt/m.read/" + eventId, Map.of());
+        alice.post(roomPath + "/leave", Map.of());
+        alice.post(roomPath + "/forget", Map.of());
+
+        waitUntil(() -> !federation
+                .createAdminClient("north")
+                .get("/status")
+                .path("rooms")
+                .toString()
+                .contains(deletedId));
+        runOn("north", "erase");
+
+        awaitAnswers(() -> populated.collectAnswers(true), expected);
+        federation.stopServer("north");
+        List<String> traces = List.of(
+                HexFormat.of().formatHex(deletedId.getBytes(UTF_8)),
+                HexFormat.of().formatHex(RoomId.parse(deletedId).createEventId().toBytes()));
+        String roomNumber = listKeys(Table.DELETED_ROOMS).getLast().substring(2);
+        assertThat(roomNumber).hasSize(2 * Integer.BYTES);
+        for (Table table : Table.values()) {
+            switch (table.getRoomDeletion()) {
+                case PREFIX ->
+                    assertThat(listKeys(table)).as(table.name()).noneMatch(key -> key.startsWith(roomNumber, 2));
+                case SCAN, LISTENER ->
+                    assertThat(listKeys(table))
+                            .as(table.name())
+                            .noneMatch(key -> traces.stream().anyMatch(key::contains));
+                case KEEP -> {}
+            }
+        }
     }
 
     /** The mention precedes the read message in the history order, but arrives after the receipt. */

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -114,6 +115,30 @@ final class PopulatedServer {
                 () -> new JsonClient(alice.baseUrl().replace("v3", "v1"), "")
                         .get("/register/m.login.registration_token/validity?token="
                                 + token.path("token").asString()));
+        // The user has no rooms, so the gateway gets no request.
+        JsonClient frank = federation.registerUser("north", "frank");
+        frank.post(
+                "/pushers/set",
+                Map.of(
+                        "kind",
+                        "http",
+                        "app_id",
+                        "org.example",
+                        "pushkey",
+                        "key",
+                        "app_display_name",
+                        "App",
+                        "device_display_name",
+                        "Phone",
+                        "lang",
+                        "en",
+                        "data",
+                        Map.of(
+                                "url",
+                                URI.create(alice.baseUrl())
+                                        .resolve("/_matrix/push/v1/notify")
+                                        .toString())));
+        addReads(frank, "/pushers");
         JsonClient dave = federation.registerUser("north", "dave");
         dave.post("/logout", Map.of());
         addReads(dave, "/account/whoami");
@@ -231,6 +256,11 @@ final class PopulatedServer {
         String uri = MediaTest.uploadFile(bob, "remote file".getBytes(UTF_8));
         awaitEvent(roomId, sendMessage(bob, roomId, Map.of("body", "file", "url", uri)));
         MediaTest.downloadFile(alice, uri);
+        String forwardedUri = MediaTest.uploadFile(bob, "forwarded file".getBytes(UTF_8));
+        awaitEvent(roomId, sendMessage(bob, roomId, Map.of("body", "file", "url", forwardedUri)));
+        MediaTest.downloadFile(alice, forwardedUri);
+        sendMessage(alice, sharedRoomId, Map.of("body", "forward", "url", forwardedUri));
+        diskQueries.put(forwardedUri, () -> downloadFile(forwardedUri));
         alice.post("/rooms/" + roomId + "/leave", Map.of());
         diskQueries.put(uri, () -> downloadFile(uri));
         addRoomReads(alice, roomId);
@@ -257,13 +287,15 @@ final class PopulatedServer {
                 levels.propertyStream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
         alice.sendRequest("PUT", roomPath + "/state/m.room.retention", Map.of("max_lifetime", 86_400_000));
         alice.post(roomPath + "/ban", Map.of("user_id", "@mallory:south"));
+        String changedPath = roomPath + "/send/m.room.message/changed";
+        alice.sendRequest("PUT", changedPath, Map.of("body", "original"));
         Callable<JsonNode> send =
                 () -> alice.sendRequest("PUT", roomPath + "/send/m.room.message/repeated", Map.of("body", "once"));
         String lastId = send.call().path("event_id").asString();
         queries.put("repeated send", send);
         diskQueries.put(
                 "repeated send with another body",
-                () -> alice.sendRequest("PUT", roomPath + "/send/m.room.message/repeated", Map.of("body", "twice")));
+                () -> alice.sendRequest("PUT", changedPath, Map.of("body", "changed")));
         waitUntil(() -> bob.get(roomPath + "/event/" + lastId).has("event_id"));
 
         String readId = sendMessage(bob, sharedRoomId, Map.of("body", "read"));
