@@ -29,8 +29,8 @@ import tools.jackson.databind.JsonNode;
  */
 @Tag("slow")
 class UpgradeEquivalenceTest {
-    private static final int PHASE_COUNT = 4;
-    private static final int STEPS_PER_PHASE = 10;
+    private static final int PHASE_COUNT = 3;
+    private static final int STEPS_PER_PHASE = 24;
 
     private final FakeFederation federation = new FakeFederation();
     private final List<ApiFixture> servers =
@@ -56,7 +56,8 @@ class UpgradeEquivalenceTest {
     void lastRoomEqualsARoomThatWasNeverUpgraded(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
         for (int phase = 0; phase < PHASE_COUNT; phase++) {
-            ApiFixture isolated = servers.get(random.nextInt(servers.size()));
+            // The moderator's first changes are concurrent with an upgrade.
+            ApiFixture isolated = phase == 0 ? servers.getLast() : servers.get(random.nextInt(servers.size()));
             history.add("split off " + isolated.serverName);
             federation.splitOff(isolated);
             if (random.nextInt(3) == 0) {
@@ -64,39 +65,43 @@ class UpgradeEquivalenceTest {
             }
             federation.awaitQuiescence();
             for (int step = 0; step < STEPS_PER_PHASE; step++) {
+                if (phase == 0 && step == STEPS_PER_PHASE / 3) {
+                    upgradeRoom(creators.getFirst(), awaitEquivalence(creators.getFirst(), List.of()));
+                }
                 applyRandomStep(random);
             }
         }
         federation.healSplit();
         federation.awaitQuiescence();
 
-        federation.awaitAssertions(() ->
-                creators.forEach(creator -> assertThat(readEntries(creator, findLastRoom(creator)))
-                        .as(String.join("\n", history))
-                        .isEqualTo(readEntries(creator, controlId))));
+        creators.forEach(creator -> awaitEquivalence(creator, targets));
+    }
+
+    /**
+     * Returns the last room on the server of {@code creator}, once it equals the control room there.
+     *
+     * @param movedUsers the users whose servers are reachable. The others may have an invite in place of their join
+     */
+    private String awaitEquivalence(User creator, List<User> movedUsers) {
+        federation.awaitAssertions(() -> assertThat(readEntries(creator, findLastRoom(creator), movedUsers))
+                .as(creator.id + " after\n" + String.join("\n", history))
+                .isEqualTo(readEntries(creator, controlId, movedUsers)));
+        return findLastRoom(creator);
     }
 
     private void applyRandomStep(SplittableRandom random) {
-        int serverIndex = random.nextInt(servers.size());
+        int serverIndex = Math.min(random.nextInt(servers.size() + 1), servers.size() - 1);
         User creator = creators.get(serverIndex);
-        String roomId = findLastRoom(creator);
-        boolean isModeratorStep = random.nextBoolean() && creator.equals(creators.getLast()) && roomId.equals(firstId);
+        String roomId = awaitEquivalence(creator, List.of(members.get(serverIndex)));
+        boolean isModeratorStep = random.nextInt(4) > 0 && creator.equals(creators.getLast()) && roomId.equals(firstId);
         User sender = isModeratorStep ? moderator : creator;
         User target = targets.get(random.nextInt(isModeratorStep ? members.size() : targets.size()));
         User member = members.get(serverIndex);
         String settingPath = "/state/x.setting/" + serverIndex;
         int value = random.nextInt(4) * 20;
-        switch (random.nextInt(12)) {
-            case 0 -> {
-                history.add(creator.id + " upgrades " + roomId);
-                creator.post(
-                                "/rooms/" + roomId + "/upgrade",
-                                "{'new_version':'%s','additional_creators':%s}"
-                                        .formatted(RoomVersion.listIdentifiers().getLast(), creatorIds))
-                        .assertOk();
-                federation.awaitQuiescence();
-            }
-            case 1, 2, 3, 4, 5 -> {
+        switch (random.nextInt(20)) {
+            case 0 -> upgradeRoom(creator, roomId);
+            case 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 -> {
                 String action =
                         List.of("ban", "kick", "unban", "invite", "invite").get(random.nextInt(5));
                 applyToBothRooms(
@@ -105,20 +110,26 @@ class UpgradeEquivalenceTest {
                         roomId,
                         (user, id) -> user.changeMembership(id, action, target.id));
             }
-            case 6 -> applyToBothRooms("join", member, roomId, User::joinRoom);
-            case 7 -> {
-                if (!roomId.equals(firstId)) {
-                    departedUsers.add(member);
+            case 11, 12, 13 -> {
+                if (!departedUsers.contains(member)) {
+                    applyToBothRooms("join", member, roomId, User::joinRoom);
                 }
-                applyToBothRooms("leave", member, roomId, (user, id) -> user.post("/rooms/" + id + "/leave", "{}"));
             }
-            case 8 ->
+            case 14 -> {
+                if (listJoinedRooms(member).contains(controlId)) {
+                    if (!roomId.equals(firstId)) {
+                        departedUsers.add(member);
+                    }
+                    applyToBothRooms("leave", member, roomId, (user, id) -> user.post("/rooms/" + id + "/leave", "{}"));
+                }
+            }
+            case 15 ->
                 applyToBothRooms(
                         "set " + value,
                         sender,
                         roomId,
                         (user, id) -> user.put("/rooms/" + id + settingPath, "{'value':%d}".formatted(value)));
-            case 9 ->
+            case 16 ->
                 applyToBothRooms("redact", creator, roomId, (user, id) -> {
                     Reply reply = user.put("/rooms/" + id + settingPath, "{'value':-1}");
                     String eventId = reply.getString("event_id");
@@ -133,6 +144,16 @@ class UpgradeEquivalenceTest {
         }
     }
 
+    private void upgradeRoom(User creator, String roomId) {
+        history.add(creator.id + " upgrades " + roomId);
+        creator.post(
+                        "/rooms/" + roomId + "/upgrade",
+                        "{'new_version':'%s','additional_creators':%s}"
+                                .formatted(RoomVersion.listIdentifiers().getLast(), creatorIds))
+                .assertOk();
+        federation.awaitQuiescence();
+    }
+
     /** Either both rooms accept {@code request}, or it is not applied to the upgraded one. */
     private void applyToBothRooms(
             String description, User sender, String roomId, BiFunction<User, String, Reply> request) {
@@ -145,7 +166,7 @@ class UpgradeEquivalenceTest {
         }
     }
 
-    private Map<String, String> readEntries(User reader, String roomId) {
+    private Map<String, String> readEntries(User reader, String roomId, List<User> movedUsers) {
         Map<String, String> entries = new TreeMap<>();
         JsonNode levels = getState(reader, roomId, EventTypes.POWER_LEVELS).get("users");
         String statePath = "/rooms/" + roomId + "/state/";
@@ -154,10 +175,13 @@ class UpgradeEquivalenceTest {
                     .body()
                     .path("membership")
                     .asString("leave");
-            entries.put(
-                    user.id,
-                    (departedUsers.contains(user) ? membership.replace("invite", "leave") : membership) + " "
-                            + levels.path(user.id).asString(""));
+            if (departedUsers.contains(user)) {
+                membership = membership.replace("invite", "leave");
+            }
+            if (!movedUsers.contains(user)) {
+                membership = departedUsers.contains(user) ? "" : membership.replace("join", "invite");
+            }
+            entries.put(user.id, membership + " " + levels.path(user.id).asString(""));
         }
         for (int index = 0; index < servers.size(); index++) {
             String key = "x.setting/" + index;
@@ -174,9 +198,10 @@ class UpgradeEquivalenceTest {
                     .body()
                     .path("replacement_room")
                     .stringValue("");
-            if (!joinedIds.contains(successorId)) {
+            if (successorId.isEmpty()) {
                 return roomId;
             }
+            assertThat(joinedIds).contains(successorId);
             roomId = successorId;
         }
     }

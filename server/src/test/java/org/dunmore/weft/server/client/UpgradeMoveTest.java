@@ -40,6 +40,21 @@ class UpgradeMoveTest extends UpgradeFixture {
     }
 
     @Test
+    void userWhoHasLeftOneOfTwoConcurrentReplacementsIsNotMovedToTheOther() {
+        String oldId = createRoom(DEFAULT_VERSION, 100);
+        federation.splitOff(north);
+        String otherId = upgradeRoom(admin, oldId);
+        String leftId = upgradeRoom(creator, oldId);
+        awaitMembership(leftId, member, "join");
+        member.post("/rooms/" + leftId + "/leave", "{}").assertOk();
+        federation.healSplit();
+        awaitMembership(otherId, creator, "join");
+        federation.awaitQuiescence();
+
+        assertThat(RandomUpgradesTest.listJoinedRooms(member)).doesNotContain(leftId, otherId);
+    }
+
+    @Test
     void spaceOfTheOldRoomGetsTheReplacement() {
         String spaceId = creator.createRoom("{'creation_content':{'type':'m.space'}}");
         putState(creator, spaceId, "m.space.child/" + roomId, "{'via':['a.test'],'suggested':true}");

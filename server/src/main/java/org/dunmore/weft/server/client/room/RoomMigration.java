@@ -120,7 +120,7 @@ final class RoomMigration {
         return services.memberships()
                 .prepareJoin(successorId, userId, List.of(Identifiers.getServerName(tombstone.getSender())))
                 .thenAccept(successor -> {
-                    if (hasLeft(successor, userId)) {
+                    if (hasLeft(successor, userId) || hasLeftConcurrentUpgrade(userId)) {
                         markFinished(userId);
                     } else if (links.isReplacement(room, successor)
                             && isMember(userId)
@@ -172,6 +172,16 @@ final class RoomMigration {
                 && (Declines.isDeclined(context.store(), member)
                         || (member.getMembership() == Membership.LEAVE
                                 && member.getSender().equals(userId)));
+    }
+
+    /** A user who has left the room of one upgrade is still joined to the old room, but has decided for all its replacements. */
+    private boolean hasLeftConcurrentUpgrade(String userId) {
+        return links.listSuccessors(room).stream()
+                .filter(other -> !other.getId().equals(successorId))
+                .flatMap(other -> links.listReachableRooms(other).reversed().stream()
+                        .filter(reached -> pendingMoves.hasAnswered(reached, userId))
+                        .limit(1))
+                .anyMatch(reached -> hasLeft(reached, userId));
     }
 
     /** Moves this server's aliases and its directory entry, once it is in the replacement. */
