@@ -53,13 +53,15 @@ The second design took each room's resolved winner, and walked to older values i
 |---|---|---|
 | Which changes flow? | Only restrictions, never lifted; all | All. A ban by a concurrently banned moderator would otherwise stay for good, and users who were admitted in a split would be stranded |
 | When does a change in the new room follow one of the old? | If a copy names it; if a copy's basis has it, and the copy is as restrictive | The basis. A copy names one event, so the loser of two concurrent bans would override a later unban. A forged basis gains nothing, because its copy must restrict as much |
-| Which registers has a membership? | Those of the specification; without a join that lifts a ban, and without an unban that withdraws the invitation | The second. Rooms do not cancel each other's events, so a restriction must stay a head |
+| Which registers has a membership? | Those of the specification; without a join that lifts a ban | The second. Rooms do not cancel each other's events, so a join can follow a refused unban |
 | What if the basis names a room outside the chain? | Revise the copy; treat it as a user's change | The second. Otherwise withdrawing the first of two upgrades would remove every member from the last room |
 | How is a redacted copy recognized after its erasure? | By the redaction's content; by a later copy | A later copy, which is written first. Any moderator could forge the redaction |
 | How do two releases stop alternating? | Defer to 0.4.0; a basis that it can never hold | The basis, on a repeated copy only, so that 0.4.0 can still undo a first one |
 | Where are the writes of a level? | In an index for each upgrade; in the room's own registers | The room's. The index took one object for each write, and exhausted the heap |
 
-`UpgradeEquivalenceTest` applies each random history also to a room that is never upgraded. One difference is deliberate: leaving a replacement declines concurrent invites to earlier rooms.
+`UpgradeEquivalenceTest` applies each random history also to a room that is never upgraded. It found three faults of the new rules, all in the move: it overrode a leave from a concurrent replacement, a refused return, and a kick.
+
+Two differences are deliberate. Only within one room can a ban that is later lifted cancel a concurrent invite. And leaving a replacement declines concurrent invites to earlier rooms.
 No copy can record such an invite while its user is joined, so it would otherwise bring back whoever leaves.
 
 ## Mistakes

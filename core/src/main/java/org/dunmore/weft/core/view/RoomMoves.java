@@ -26,7 +26,7 @@ public final class RoomMoves {
         }
     }
 
-    static boolean isMove(Room room, StateEvent join) {
+    public static boolean isMove(Room room, StateEvent join) {
         return Contents.parseContent(room.getEvent(join.getPosition()).getBody())
                 .has(PROPERTY);
     }

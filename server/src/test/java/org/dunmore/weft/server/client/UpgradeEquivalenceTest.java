@@ -48,8 +48,11 @@ class UpgradeEquivalenceTest {
     private final String controlId = createRoom();
     private final List<String> history = new ArrayList<>();
 
-    /** Leaving a replacement also declines the concurrent invites to earlier rooms, which one room would keep. */
-    private final Set<User> departedUsers = new HashSet<>();
+    /**
+     * The users whose invites can differ by design. Leaving a replacement also declines the concurrent invites to earlier rooms. And only
+     * within one room can a ban that is later lifted cancel a concurrent invite.
+     */
+    private final Set<User> usersWithUncertainInvites = new HashSet<>();
 
     @ParameterizedTest
     @MethodSource("org.dunmore.weft.server.client.RandomUpgradesTest#listSeeds")
@@ -104,6 +107,12 @@ class UpgradeEquivalenceTest {
             case 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 -> {
                 String action =
                         List.of("ban", "kick", "unban", "invite", "invite").get(random.nextInt(5));
+                if (action.equals("unban")
+                        && readEntries(creator, controlId, targets)
+                                .getOrDefault(target.id, "")
+                                .startsWith("ban")) {
+                    usersWithUncertainInvites.add(target);
+                }
                 applyToBothRooms(
                         action + " " + target.id,
                         sender,
@@ -111,14 +120,14 @@ class UpgradeEquivalenceTest {
                         (user, id) -> user.changeMembership(id, action, target.id));
             }
             case 11, 12, 13 -> {
-                if (!departedUsers.contains(member)) {
+                if (!usersWithUncertainInvites.contains(member)) {
                     applyToBothRooms("join", member, roomId, User::joinRoom);
                 }
             }
             case 14 -> {
                 if (listJoinedRooms(member).contains(controlId)) {
                     if (!roomId.equals(firstId)) {
-                        departedUsers.add(member);
+                        usersWithUncertainInvites.add(member);
                     }
                     applyToBothRooms("leave", member, roomId, (user, id) -> user.post("/rooms/" + id + "/leave", "{}"));
                 }
@@ -175,11 +184,11 @@ class UpgradeEquivalenceTest {
                     .body()
                     .path("membership")
                     .asString("leave");
-            if (departedUsers.contains(user)) {
+            if (usersWithUncertainInvites.contains(user)) {
                 membership = membership.replace("invite", "leave");
             }
             if (!movedUsers.contains(user)) {
-                membership = departedUsers.contains(user) ? "" : membership.replace("join", "invite");
+                membership = membership.replace("join", usersWithUncertainInvites.contains(user) ? "leave" : "invite");
             }
             entries.put(user.id, membership + " " + levels.path(user.id).asString(""));
         }

@@ -73,6 +73,22 @@ class UpgradeMergeTest extends UpgradeFixture {
     }
 
     @Test
+    void moveDoesNotKeepAUserWhoseReturnIsRefused() {
+        String roomId = createRoom(DEFAULT_VERSION, 150);
+        federation.splitOff(east, north);
+        admin.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        east.pullFrom(north, roomId);
+        moderator.changeMembership(roomId, "invite", admin.id).assertOk();
+        admin.joinRoom(roomId).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        creator.changeMembership(newId, "kick", moderator.id).assertOk();
+        federation.splitOff(east);
+        awaitMembership(newId, admin, "leave");
+        federation.awaitQuiescence();
+        awaitMembership(newId, admin, "leave");
+    }
+
+    @Test
     void kickThatVersion12DropsIsCopied() {
         String roomId = createRoom("12", 150);
         putState(creator, roomId, EventTypes.JOIN_RULES, "{'join_rule':'public'}");

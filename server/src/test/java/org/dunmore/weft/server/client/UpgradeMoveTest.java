@@ -55,6 +55,18 @@ class UpgradeMoveTest extends UpgradeFixture {
     }
 
     @Test
+    void userWhoIsKickedAndInvitedBeforeTheMoveKeepsTheInvite() {
+        federation.splitOff(east);
+        String newId = upgradeRoom(creator, roomId);
+        List.of("kick", "invite")
+                .forEach(action ->
+                        creator.changeMembership(newId, action, moderator.id).assertOk());
+        federation.healSplit();
+        federation.awaitQuiescence();
+        awaitMembership(newId, moderator, "invite");
+    }
+
+    @Test
     void spaceOfTheOldRoomGetsTheReplacement() {
         String spaceId = creator.createRoom("{'creation_content':{'type':'m.space'}}");
         putState(creator, spaceId, "m.space.child/" + roomId, "{'via':['a.test'],'suggested':true}");

@@ -38,10 +38,7 @@ record CopiedRegister(Kind kind, WriteIndex.Key key, LevelDocument.@Nullable Ent
         return new CopiedRegister(kind, key, null);
     }
 
-    /**
-     * The rooms do not cancel each other's events, so a restriction must stay a head where one room would cancel its rival. Therefore a
-     * join lifts no ban, and an unban does not write {@code INVITATION}.
-     */
+    /** A join lifts no ban here: the rooms do not cancel each other's events, so a join can follow an unban that is refused. */
     boolean isWrittenBy(StateWrite write) {
         StateEvent event = write.event();
         return switch (kind) {
@@ -52,7 +49,7 @@ record CopiedRegister(Kind kind, WriteIndex.Key key, LevelDocument.@Nullable Ent
                     case JOIN -> !write.isProfileChange();
                     case INVITE, KNOCK, NONE -> false;
                 };
-            case INVITATION -> event.getMembership() != Membership.JOIN && !write.isUnban();
+            case INVITATION -> event.getMembership() != Membership.JOIN;
             case SEAL, JOIN_RULE, SETTING, LEVEL -> true;
         };
     }
@@ -63,7 +60,10 @@ record CopiedRegister(Kind kind, WriteIndex.Key key, LevelDocument.@Nullable Ent
         return switch (kind) {
             case BAN, SEAL -> write.isBanOrSeal() ? 0 : 1;
             case PRESENCE -> write.admitsUser() ? 1 : 0;
-            case INVITATION -> StateWrite.isOwnMembership(event) ? 2 : write.admitsUser() ? 1 : 0;
+            case INVITATION ->
+                StateWrite.isOwnMembership(event) || (write.isUnban() && write.findMark() == null)
+                        ? 2
+                        : write.admitsUser() ? 1 : 0;
             case JOIN_RULE ->
                 switch (write.room().getState(event.getFrontierAfter()).getJoinRule()) {
                     case "public" -> PUBLIC_RULE;

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.core.view.RoomMoves;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -114,8 +115,9 @@ final class EntryMerger {
         if (!graph.precedesRoom(older.room(), newer.room())) {
             return false;
         }
-        // A user's own join or leave is the last word on that user's earlier ones, and on invites.
+        // A user's own join or leave is the last word on that user's earlier ones, and on invites. A move is not the user's.
         return (StateWrite.isOwnMembership(newer.event())
+                        && !RoomMoves.isMove(newer.room(), newer.event())
                         && (StateWrite.isOwnMembership(older.event()) || older.admitsUser()))
                 || isKnown(register, older, newer.room(), newer.event().getFrontierAfter());
     }

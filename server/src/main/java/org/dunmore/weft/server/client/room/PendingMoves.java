@@ -16,11 +16,17 @@ public record PendingMoves(KeyValueStore store) {
                 && hasCopiedInvite(successor, userId);
     }
 
-    /** Returns whether {@code userId} has ever joined or left {@code successor}, or declined an invite to it. */
+    /** Returns whether {@code userId} has ever joined or left {@code successor}, declined an invite to it, or been removed by a user. */
     boolean hasAnswered(Room successor, String userId) {
         return successor.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).stream()
-                .anyMatch(event -> (StateWrite.isOwnMembership(event) && event.getMembership() != Membership.KNOCK)
-                        || Declines.isDeclined(store, event));
+                .anyMatch(event -> switch (event.getMembership()) {
+                    case JOIN -> true;
+                    case LEAVE, BAN ->
+                        CopyMark.findMark(successor, event) == null
+                                && !successor.getCurrentState().isCanceled(event);
+                    case INVITE -> Declines.isDeclined(store, event);
+                    case KNOCK, NONE -> false;
+                });
     }
 
     boolean hasCopiedInvite(Room successor, String userId) {
