@@ -59,7 +59,7 @@ The second design took each room's resolved winner, and walked to older values i
 | How do two releases stop alternating? | Defer to 0.4.0; a basis that it can never hold | The basis, on a repeated copy only, so that 0.4.0 can still undo a first one |
 | Where are the writes of a level? | In an index for each upgrade; in the room's own registers | The room's. The index took one object for each write, and exhausted the heap |
 
-`UpgradeEquivalenceTest` applies each random history also to a room that is never upgraded. It found three faults of the new rules, all in the move: it overrode a leave from a concurrent replacement, a refused return, and a kick.
+`UpgradeEquivalenceTest` applies each random history also to a room that is never upgraded. It found faults of the new rules: a move overrode a leave from a concurrent replacement, a refused return, and a kick; and a join outlasted its refused invite.
 
 Two differences are deliberate. Only within one room can a ban that is later lifted cancel a concurrent invite. And leaving a replacement declines concurrent invites to earlier rooms.
 No copy can record such an invite while its user is joined, so it would otherwise bring back whoever leaves.

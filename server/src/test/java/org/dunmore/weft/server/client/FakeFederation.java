@@ -94,7 +94,8 @@ final class FakeFederation {
     void awaitQuiescence() {
         awaitAssertions(() -> {
             int eventCount = countEvents();
-            // Each wait starts after the previous one, so a pause of the process cannot skip a migration's next interval.
+            // Each wait starts after the previous one, so a pause of the process cannot skip a migration's next
+            // interval.
             for (int round = 0; round < 3; round++) {
                 ApiFixture.awaitScheduledTasks(260);
                 exchangeEvents();

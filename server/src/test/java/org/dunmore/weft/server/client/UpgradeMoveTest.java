@@ -5,6 +5,7 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import java.util.List;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -64,6 +65,59 @@ class UpgradeMoveTest extends UpgradeFixture {
         federation.healSplit();
         federation.awaitQuiescence();
         awaitMembership(newId, moderator, "invite");
+    }
+
+    @Test
+    void addressesAndSettingsMoveOnlyOnceTheServerLogIsComplete() {
+        moderator
+                .put("/directory/room/#camp:b.test", "{'room_id':'%s'}".formatted(roomId))
+                .assertOk();
+        east.gateway.mayLackRows = true;
+        String newId = upgradeAndMove(roomId);
+        federation.awaitQuiescence();
+        // This row stands for one that a replica returns after the move.
+        moderator
+                .put("/user/" + moderator.id + "/rooms/" + roomId + "/tags/m.favourite", "{}")
+                .assertOk();
+        assertThat(moderator.get("/directory/room/#camp:b.test").getString("room_id"))
+                .isEqualTo(roomId);
+
+        completeServerLog(east);
+
+        federation.awaitAssertions(() -> {
+            assertThat(moderator.get("/directory/room/#camp:b.test").getString("room_id"))
+                    .isEqualTo(newId);
+            moderator
+                    .get("/user/" + moderator.id + "/rooms/" + newId + "/tags")
+                    .assertBody("{'tags':{'m.favourite':{}}}");
+        });
+    }
+
+    @Test
+    void aliasReturnsFromAnUpgradeThatADataLossHasRemoved() {
+        creator.put("/directory/room/#camp:a.test", "{'room_id':'%s'}".formatted(roomId))
+                .assertOk();
+        MemoryStore backup = new MemoryStore();
+        ApiFixture.runOnLoop(() -> ApiFixture.copyStore(west.store, backup));
+        federation.splitOff(west);
+        upgradeRoom(creator, roomId);
+        federation.awaitQuiescence();
+        ApiFixture.runOnLoop(() -> west.addReplacedLog(west.store, backup));
+
+        ApiFixture restored = new ApiFixture(west, backup);
+        completeServerLog(restored);
+
+        federation.awaitAssertions(() -> assertThat(restored.getAnonymousUser()
+                        .get("/directory/room/#camp:a.test")
+                        .getString("room_id"))
+                .isEqualTo(roomId));
+    }
+
+    private static void completeServerLog(ApiFixture server) {
+        ApiFixture.runOnLoop(() -> {
+            server.gateway.mayLackRows = false;
+            server.gateway.completionListeners.forEach(Runnable::run);
+        });
     }
 
     @Test

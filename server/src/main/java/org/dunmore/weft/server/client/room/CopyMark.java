@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param json has {@code event_id}, the copied event; {@code origin_id}, the first event in a chain of copies; {@code basis}, the newest
  *     events that the author held, by room; {@code untouched}, true if no user had set the entry, or else {@code earlier_copies};
- *     {@code replaces}, the previous event of the key; {@code redacted}; {@code omissions}; and {@code backward}, for a copy in an old room
+ *     {@code replaces}, the previous event of the key; {@code redacted}; {@code omissions}; {@code pending}; and {@code backward}, for a copy in an old room
  */
 record CopyMark(ObjectNode json) {
     static final String PROPERTY = "org.dunmore.weft.copy_of";
@@ -77,6 +77,15 @@ record CopyMark(ObjectNode json) {
             json.put("omissions", omissionCount);
         }
         return this;
+    }
+
+    /** Marks the copy of an invite that its user has not accepted. */
+    void setPendingInvite() {
+        json.put("pending", true);
+    }
+
+    boolean isPendingInvite() {
+        return json.has("pending");
     }
 
     CopyMark setBackward() {

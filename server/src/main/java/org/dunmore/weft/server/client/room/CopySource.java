@@ -90,6 +90,7 @@ final class CopySource {
                 target.streamUserWrites(EventTypes.JOIN_RULES, "").toList();
         return decisions.getLatestState(userRules.stream()).getJoinRule().equals("public")
                 || (joinRule != null
+                        && before.getJoinRule().equals("public")
                         && userRules.stream().noneMatch(decisions::isBinding)
                         && isAccepted(new StateWrite(room, joinRule)));
     }

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.core.view.RoomMoves;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.RoomMoves;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +115,8 @@ final class EntryMerger {
         if (!graph.precedesRoom(older.room(), newer.room())) {
             return false;
         }
-        // A user's own join or leave is the last word on that user's earlier ones, and on invites. A move is not the user's.
+        // A user's own join or leave is the last word on that user's earlier ones, and on invites. A move is not the
+        // user's.
         return (StateWrite.isOwnMembership(newer.event())
                         && !RoomMoves.isMove(newer.room(), newer.event())
                         && (StateWrite.isOwnMembership(older.event()) || older.admitsUser()))

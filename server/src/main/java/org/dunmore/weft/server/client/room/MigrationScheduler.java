@@ -19,6 +19,7 @@ import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -97,6 +98,13 @@ final class MigrationScheduler {
                 context.gateway().getInvites(userId).forEach(invite -> startWatchingJobs(invite.roomId()));
             }
         });
+        context.gateway().getServerLog().addCompletionListener(() -> {
+            var _ = SlicedLoop.runActions(context, List.copyOf(context.rooms().getRooms()), room -> {
+                if (checkedFrontiers.containsKey(room.getId()) || addresses.hasMoves(room)) {
+                    scheduleCheck(room.getId(), 0);
+                }
+            });
+        });
         context.rooms().getRooms().stream()
                 .filter(room -> UpgradeLinks.TOMBSTONE_TYPES.stream()
                         .anyMatch(type ->
@@ -135,7 +143,9 @@ final class MigrationScheduler {
         checkedFrontiers.put(roomId, room.getCurrentFrontier());
         if (context.commitGate().isStorageAvailable()) {
             links.storeLinks(room);
-            addresses.returnAddresses(room);
+            if (!context.gateway().getServerLog().mayLackRows() && !addresses.returnAddresses(room)) {
+                scheduleCheck(roomId, MAX_RETRY_MILLIS);
+            }
             reopenIfNeeded(room);
         } else {
             scheduleCheck(roomId, MAX_RETRY_MILLIS);

@@ -57,15 +57,28 @@ final class MovedAddresses {
                         .put("tombstone", tombstone.event().getId().toString()));
     }
 
-    /** Returns the addresses that have followed a tombstone which {@code room} holds, but which has lost its effect. */
-    void returnAddresses(Room room) {
+    boolean hasMoves(Room room) {
+        return !moves.listLocal(room.getId().toString()).isEmpty();
+    }
+
+    /**
+     * Returns the addresses that have followed a tombstone of {@code room} which has lost its effect, or which a data loss has removed.
+     *
+     * @return false if that is undecided for a tombstone that may still return
+     */
+    boolean returnAddresses(Room room) {
+        boolean isDecided = true;
         Set<RoomId> validIds = new HashSet<>(listReachableIds(links.findSuccessorId(room)));
         links.listTombstones(room).forEach(tombstone -> validIds.addAll(listReachableIds(tombstone.successorId())));
         for (ObjectNode move : moves.listLocal(room.getId().toString())) {
             RoomId successorId =
                     RoomId.parse(move.get(UpgradeLinks.REPLACEMENT_ROOM).stringValue());
-            if (validIds.contains(successorId)
-                    || room.findPosition(EventId.parse(move.get("tombstone").stringValue())) < 0) {
+            if (validIds.contains(successorId)) {
+                continue;
+            }
+            if (room.findPosition(EventId.parse(move.get("tombstone").stringValue())) < 0
+                    && services.context().gateway().getRecovery().mayLackEvents(room.getId())) {
+                isDecided = false;
                 continue;
             }
             for (RoomId holderId : listReachableIds(successorId)) {
@@ -81,6 +94,7 @@ final class MovedAddresses {
             moves.delete(room.getId().toString(), successorId.toString());
             reopenMoves(room.getId());
         }
+        return isDecided;
     }
 
     private List<RoomId> listReachableIds(@Nullable RoomId roomId) {

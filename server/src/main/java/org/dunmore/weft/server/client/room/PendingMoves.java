@@ -6,6 +6,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.Declines;
+import org.jspecify.annotations.Nullable;
 
 /** Derives from the rooms whether a user has yet to be moved to a replacement, so that no data loss repeats a move. */
 public record PendingMoves(KeyValueStore store) {
@@ -13,7 +14,7 @@ public record PendingMoves(KeyValueStore store) {
     public boolean isPending(Room room, Room successor, String userId) {
         return RoomAccess.isJoined(room, userId)
                 && !hasAnswered(successor, userId)
-                && hasCopiedInvite(successor, userId);
+                && findInviteMark(successor, userId) != null;
     }
 
     /** Returns whether {@code userId} has ever joined or left {@code successor}, declined an invite to it, or been removed by a user. */
@@ -29,11 +30,16 @@ public record PendingMoves(KeyValueStore store) {
                 });
     }
 
-    boolean hasCopiedInvite(Room successor, String userId) {
+    /** Returns whether the user's invite to {@code successor} stands for a join, as opposed to an invite that the user has not accepted. */
+    boolean hasCopiedJoin(Room successor, String userId) {
+        CopyMark mark = findInviteMark(successor, userId);
+        return mark != null && !mark.isPendingInvite();
+    }
+
+    private @Nullable CopyMark findInviteMark(Room successor, String userId) {
         StateEvent member = successor.getCurrentState().get(EventTypes.MEMBER, userId);
-        return member != null
-                && member.getMembership() == Membership.INVITE
-                && CopyMark.findMark(successor, member) != null
-                && !Declines.isDeclined(store, member);
+        return member != null && member.getMembership() == Membership.INVITE && !Declines.isDeclined(store, member)
+                ? CopyMark.findMark(successor, member)
+                : null;
     }
 }

@@ -27,6 +27,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class RoomMigration {
     private static final String SNAPSHOT_STEP = "snapshot";
 
+    /** Precedes the ID of a user whose first move is done. The user's settings follow once the server log is complete. */
+    private static final String SETTINGS_DUE_STEP = "settings ";
+
     private final RoomUpgrades.Services services;
     private final ServerContext context;
     private final UpgradeLinks links;
@@ -80,7 +83,7 @@ final class RoomMigration {
 
     private boolean hasCopiedInvite(String userId) {
         Room successor = context.rooms().findRoom(successorId);
-        return successor != null && pendingMoves.hasCopiedInvite(successor, userId);
+        return successor != null && pendingMoves.hasCopiedJoin(successor, userId);
     }
 
     /** Copies the state that the upgrade saw, if a local user has created the replacement. */
@@ -153,9 +156,18 @@ final class RoomMigration {
             services.memberships().confirmJoin(successorId, userId);
         }
         if (!isFinished(userId) && (isFirstMove || hasJoinedSinceStart)) {
-            services.settings().copyRoomSettings(userId, room.getId(), successorId);
+            markFinished(SETTINGS_DUE_STEP + userId);
         }
-        markFinished(userId);
+        if (!mayLackRows()) {
+            if (!isFinished(userId) && isFinished(SETTINGS_DUE_STEP + userId)) {
+                services.settings().copyRoomSettings(userId, room.getId(), successorId);
+            }
+            markFinished(userId);
+        }
+    }
+
+    private boolean mayLackRows() {
+        return context.gateway().getServerLog().mayLackRows();
     }
 
     private static boolean isAdmitted(Room successor, String userId) {
@@ -174,20 +186,23 @@ final class RoomMigration {
                                 && member.getSender().equals(userId)));
     }
 
-    /** A user who has left the room of one upgrade is still joined to the old room, but has decided for all its replacements. */
+    /** A user who has left the room of one upgrade, or was removed from it, is still joined to the old room. That holds for all its replacements. */
     private boolean hasLeftConcurrentUpgrade(String userId) {
         return links.listSuccessors(room).stream()
                 .filter(other -> !other.getId().equals(successorId))
                 .flatMap(other -> links.listReachableRooms(other).reversed().stream()
                         .filter(reached -> pendingMoves.hasAnswered(reached, userId))
                         .limit(1))
-                .anyMatch(reached -> hasLeft(reached, userId));
+                .anyMatch(reached ->
+                        !RoomAccess.isJoined(reached, userId) && !pendingMoves.hasCopiedJoin(reached, userId));
     }
 
     /** Moves this server's aliases and its directory entry, once it is in the replacement. */
     void moveAddresses(MovedAddresses addresses) {
         UpgradeLinks.Tombstone link = new UpgradeLinks.Tombstone(tombstone, successorId);
-        if (findSuccessor() != null && links.listTombstones(room).contains(link)) {
+        if (!mayLackRows()
+                && findSuccessor() != null
+                && links.listTombstones(room).contains(link)) {
             addresses.moveAddresses(room.getId(), link);
         }
     }

@@ -257,7 +257,9 @@ public final class RoomUpgrades {
             // The new room and the tombstone commit together. The migration does the rest, also after a restart.
             RoomId successorId =
                     createSuccessor(room, userId, version, creators).getId();
-            services.settings().copyRoomSettings(userId, room.getId(), successorId);
+            if (!context.gateway().getServerLog().mayLackRows()) {
+                services.settings().copyRoomSettings(userId, room.getId(), successorId);
+            }
             announceOutdatedServers(room, userId, report.path(OUTDATED_SERVERS));
             services.closeRoom(room, userId, successorId);
             return scheduler

@@ -186,7 +186,7 @@ final class StateCopier {
             isNeeded = !isAdmitted && !isDeclined(admission);
         }
         CopyContent content = CopyContent.createForMember(context, links, original, membership);
-        return createKeyChange(
+        KeyChange change = createKeyChange(
                 key,
                 current,
                 original,
@@ -198,6 +198,12 @@ final class StateCopier {
                                 && current.isCopyOf(original)
                                 && !Declines.isDeclined(context.store(), current.event())
                                 && isOutdated(current, original, content)));
+        if (change.copy != null
+                && membership == Membership.INVITE
+                && (presenceWinner == null || !presenceWinner.admitsUser())) {
+            new CopyMark(change.copy.content.withObjectProperty(CopyMark.PROPERTY)).setPendingInvite();
+        }
+        return change;
     }
 
     /** A copy that omits less than this server would is current. So is one whose original has a redaction that the replacement refuses. */
