@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -81,8 +82,8 @@ class ApiUser {
     this.serverUrl = serverUrl;
   }
 
-  async callApi(method, path, body) {
-    const response = await fetch(`${this.serverUrl}/_matrix/client/v3${path.replaceAll("#", "%23")}`, {
+  async callApi(method, path, body, prefix = "/_matrix/client/v3") {
+    const response = await fetch(`${this.serverUrl}${prefix}${path.replaceAll("#", "%23")}`, {
       method,
       headers: { authorization: `Bearer ${this.accessToken}` },
       body: JSON.stringify(body),
@@ -114,6 +115,25 @@ class ApiUser {
 
   sendText(roomId, body) {
     return this.sendContent(roomId, { msgtype: "m.text", body });
+  }
+
+  sendEdit(roomId, original, body) {
+    return this.sendContent(roomId, {
+      msgtype: "m.text",
+      body: `* ${body}`,
+      "m.new_content": { msgtype: "m.text", body },
+      "m.relates_to": { rel_type: "m.replace", event_id: original.event_id },
+    });
+  }
+
+  /** Returns the number of readers of each of the room's last 50 messages, in history order. */
+  async fetchReaderCounts(roomId) {
+    const filter = JSON.stringify({ types: ["m.room.message", "m.room.encrypted"] });
+    const { chunk } = await this.callApi("GET", `/rooms/${roomId}/messages?dir=b&limit=50&filter=${filter}`);
+    const indexes = chunk.reverse().map(({ unsigned }) => unsigned["org.dunmore.weft.arrival_index"]);
+    const path = `/rooms/${roomId}/readers?indexes=${indexes}`;
+    const readers = await this.callApi("GET", path, undefined, "/_weft/client/v1");
+    return indexes.map((index) => readers[index]?.count ?? 0);
   }
 
   /** Sends "`prefix` 1." to "`prefix` `count`.", in order. */
@@ -206,4 +226,13 @@ export async function waitUntil(description, condition) {
     if (Date.now() > deadline) throw new Error(`timeout while waiting until ${description}`);
     await sleep(100);
   }
+}
+
+/** Marks the last assertion of the test of an open bug. It fails once `runAssertion` passes, or throws another error. */
+export function assertKnownFailure(runAssertion) {
+  assert.throws(
+    runAssertion,
+    assert.AssertionError,
+    "the assertion of a known issue passes; remove assertKnownFailure",
+  );
 }

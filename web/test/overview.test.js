@@ -35,6 +35,7 @@ test("the overview and the people search cover a server without a shared room, a
   await page.getByLabel("Words or a name").fill("zoe okello");
   await clickButton(page, "Search");
   await clickButton(page.locator("#search li", { hasText: "Zoé <b>Okello</b>" }), "Direct message");
+  await clickButton(page.getByRole("dialog"), "Start chat");
   await sendText(page, "Do you have insulin?");
   await findMessage(page, "insulin").getByText("Saved").waitFor();
 

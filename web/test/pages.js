@@ -94,6 +94,18 @@ export async function startChat(page, userId, isEncrypted = false) {
   await clickButton(page, "Start chat");
 }
 
+export async function searchText(page, term) {
+  if (!(await page.locator("#search").isVisible())) await page.getByText("Search messages and people").click();
+  await page.getByLabel("Words or a name").fill(term);
+  await clickButton(page, "Search");
+  await page.locator("#search form + .rows").waitFor({ state: "attached" });
+}
+
+/** Waits for three polls of the open room's status, 4 s or more, in which a due receipt would have been sent. */
+export async function waitForReceiptDelay(page) {
+  for (let index = 0; index < 3; index++) await page.waitForResponse("**/status");
+}
+
 export function findMessage(page, text) {
   return page.locator("#timeline .message", { hasText: text });
 }

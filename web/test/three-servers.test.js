@@ -32,3 +32,18 @@ test("the status summary names a server that is unreachable in only one of two s
   pages.cluster.runCommand("heal");
   await page.getByText("none is known to be unreachable").waitFor();
 });
+
+test("after a reload in a split, a message that all servers hold is still labeled so", async (context) => {
+  const [sender, neighbor, remote] = await pages.registerUsers(0, 1, 2);
+  await sender.createRoom("Reload", neighbor, remote);
+  const page = await pages.openRoom(sender, "Reload");
+  await sendText(page, "before the split");
+  await findMessage(page, "before").getByText("held by all 3 servers").waitFor();
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0,1", "2");
+  await sendText(page, "in the split");
+  await findMessage(page, "in the split").getByText("held by 2 of 3 servers").waitFor();
+  await page.reload();
+  await findMessage(page, "in the split").getByText("held by 2 of 3 servers").waitFor();
+  assert.match(await findMessage(page, "before").innerText(), /held by all 3 servers/);
+});

@@ -4,6 +4,7 @@ import { store } from "./model/store.js";
 import { language } from "./text/translate.js";
 import { updateAlerts } from "./view/alerts.js";
 import { Application } from "./view/application.js";
+import { hasOpenDialog } from "./view/dialog.js";
 import { ignoreDoubleTaps } from "./view/double-tap.js";
 import { LoginForm } from "./view/login.js";
 import { h, render } from "./view/preact.js";
@@ -19,7 +20,7 @@ addChangeListener(() => {
   Object.assign(document.documentElement, { lang: language.code, dir: language.direction });
   render(h(session ? Application : LoginForm, null), document.body);
   updateAlerts();
-  if (session) store.startRequests();
+  if (session) store.startRequests(hasOpenDialog());
   else if (store.recording) store.discardRecording();
 });
 ignoreDoubleTaps();

@@ -8,7 +8,7 @@ function countStoredFiles(page) {
   return page.evaluate(async () => {
     const waitForResult = (request) =>
       new Promise((resolve) => request.addEventListener("success", () => resolve(request.result)));
-    const [entry] = await indexedDB.databases();
+    const entry = (await indexedDB.databases()).find(({ name }) => name.startsWith("weft.files."));
     if (!entry) return 0;
     const database = await waitForResult(indexedDB.open(entry.name));
     return waitForResult(database.transaction("files").objectStore("files").count());
@@ -196,4 +196,20 @@ test("a long screenshot keeps its width", async () => {
   await findMessage(page, "list.jpg").getByText("Remove").waitFor();
   const { info } = await readLastContent(user, roomId);
   assert.deepEqual([info.w, info.h], [1080, 12_000]);
+});
+
+test("a file that was refused as too large says so after a reload, and a logout leaves no database of the user", async () => {
+  const [user] = await pages.registerUsers(0);
+  await user.createRoom("Limits");
+  const page = await pages.openRoom(user, "Limits");
+  await page.route("**/media/config", (route) => route.fulfill({ json: { "m.upload.size": 1000 } }));
+  await attachFile(page, "large.txt", "text/plain", Buffer.alloc(2000));
+  await findMessage(page, "large.txt").getByText("too large").waitFor();
+  await page.reload();
+  assert.match(await findMessage(page, "large.txt").getByRole("alert").innerText(), /too large/);
+  await clickButton(page, "All rooms");
+  await page.getByText("Account", { exact: true }).click();
+  await clickButton(page, "Log out");
+  await clickButton(page.getByRole("dialog"), "Log out");
+  await waitUntil("no database is left", async () => (await page.evaluate(() => indexedDB.databases())).length === 0);
 });

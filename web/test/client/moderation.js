@@ -133,3 +133,18 @@ test("a missing server, another letter case and a ban each get an error that say
   await joinRoom("FoodAid");
   await page.getByText("You are banned from this room. Ask").waitFor();
 });
+
+test("a user who was kicked or has left can be banned and sealed", async () => {
+  const [owner, kicked, leaver] = await pages.registerUsers(0, 0, 1);
+  const roomId = await owner.createRoom("Former", kicked, leaver);
+  await leaver.callApi("POST", `/rooms/${roomId}/leave`, {});
+  await owner.waitForMembership(roomId, leaver, "leave");
+  const page = await pages.openRoom(owner, "Former");
+  await clickButton(page, "People");
+  await confirmAction(findPerson(page, kicked), "Kick");
+  for (const user of [kicked, leaver]) {
+    await findPerson(page, user).getByText("Not a member").waitFor();
+    for (const action of ["Ban", "Seal"]) await confirmAction(findPerson(page, user), action);
+    await findPerson(page, user).getByText("banned, sealed").waitFor();
+  }
+});

@@ -127,3 +127,15 @@ test("a refused message is shown although the sync does not list its room", asyn
   await page.goto(`${page.link.url}#${roomId}`);
   await findMessage(page, "stranded").waitFor();
 });
+
+test("a draft that is sent from another tab leaves the first tab's box", async () => {
+  const [user] = await pages.registerUsers(0);
+  await user.createRoom("Tabs");
+  const page = await pages.openRoom(user, "Tabs");
+  await page.locator("#draft").fill("one draft");
+  const secondTab = await page.context().newPage();
+  await secondTab.goto(page.url());
+  await clickButton(secondTab, "Send");
+  await findMessage(page, "one draft").getByText("Saved").waitFor();
+  await page.waitForFunction(() => document.querySelector("#draft").value === "");
+});

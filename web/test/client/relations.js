@@ -1,25 +1,25 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { clickButton, saveScreenshot } from "../fixture.js";
-import { findMessage, findRow, pages, waitUntilOnScreen } from "../pages.js";
-
-function sendEdit(user, roomId, original, body) {
-  return user.sendContent(roomId, {
-    msgtype: "m.text",
-    body: `* ${body}`,
-    "m.new_content": { msgtype: "m.text", body },
-    "m.relates_to": { rel_type: "m.replace", event_id: original.event_id },
-  });
-}
+import {
+  confirmAction,
+  findMessage,
+  findRow,
+  pages,
+  readTexts,
+  searchText,
+  sendText,
+  waitUntilOnScreen,
+} from "../pages.js";
 
 test("an edit replaces the text everywhere, unless another user sent it or it is removed", async () => {
   const [writer, reader] = await pages.registerUsers(0, 0);
   const roomId = await writer.createRoom("Edits", reader);
   const order = await writer.sendText(roomId, "Send 10 crates");
   const page = await pages.openRoom(reader, "Edits");
-  await sendEdit(writer, roomId, order, "Send 20 crates");
-  const lastEdit = await sendEdit(writer, roomId, order, "Send 30 crates");
-  const forgedEdit = await sendEdit(reader, roomId, order, "Send nothing");
+  await writer.sendEdit(roomId, order, "Send 20 crates");
+  const lastEdit = await writer.sendEdit(roomId, order, "Send 30 crates");
+  const forgedEdit = await reader.sendEdit(roomId, order, "Send nothing");
   for (const isReloaded of [false, true]) {
     if (isReloaded) await page.reload();
     await findRow(page, forgedEdit).waitFor();
@@ -76,10 +76,59 @@ test("a reply quotes a message outside the window, and a distant reaction, a pol
   assert.match(await findRow(page, poll).innerText(), /Which route\?\s+North\s+This is a poll/);
   assert.equal(await findRow(page, location).getByText("9.03, -38.74").getAttribute("href"), "geo:9.03,-38.74");
   await findRow(page, call).getByText("cannot show this message").waitFor();
-  await sendEdit(reader, roomId, question, "Is the bridge open?");
+  await reader.sendEdit(roomId, question, "Is the bridge open?");
   await findRow(page, reply).getByText("Is the bridge open?").waitFor();
   await saveScreenshot(page, "relations");
   await findRow(page, reply).locator(".quotation").click();
   await waitUntilOnScreen(page, "filler 1.");
   await findRow(page, question).getByRole("button", { name: "👍 1", pressed: false }).waitFor();
+});
+
+test("search shows each message once with its current text, and no edit of a removed or invisible one", async () => {
+  const [writer, guest] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Versions");
+  await writer.callApi("PUT", `/rooms/${roomId}/state/m.room.history_visibility`, { history_visibility: "joined" });
+  const invisible = await writer.sendText(roomId, "private");
+  await guest.callApi("POST", `/join/${roomId}`, {});
+  await writer.sendEdit(roomId, invisible, "private diagnosis");
+  const removed = await writer.sendText(roomId, "patient");
+  await writer.sendEdit(roomId, removed, "patient diagnosis");
+  const order = await writer.sendText(roomId, "crates of rice");
+  await writer.sendEdit(roomId, order, "crates of beans");
+  await writer.callApi("PUT", `/rooms/${roomId}/redact/${removed.event_id}/a`, {});
+  const page = await pages.openRoom(guest, "Versions");
+  await findRow(page, order).waitFor();
+  await page.getByText("Loading…").first().waitFor({ state: "detached" });
+  assert.deepEqual(await readTexts(page), ["crates of beans"]);
+  await clickButton(page, "All rooms");
+  for (const [term, expectedTexts] of [
+    ["diagnosis", []],
+    ["rice", []],
+    ["crates", ["crates of beans"]],
+    ["beans", ["crates of beans"]],
+  ]) {
+    await searchText(page, term);
+    assert.deepEqual(await readTexts(page, "#search"), expectedTexts, term);
+  }
+  await clickButton(page, "Show nearby messages");
+  await page.locator("#search [aria-current=true]").waitFor();
+  assert.deepEqual(await readTexts(page, "#search"), ["crates of beans"]);
+});
+
+test("removing an edit says that it undoes the edit, and an edit of a removed message is refused", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Undo");
+  const order = await user.sendText(roomId, "Send 10 crates");
+  const edit = await user.sendEdit(roomId, order, "Send 20 crates");
+  const page = await pages.openRoom(user, "Undo");
+  assert.match(await confirmAction(findRow(page, edit), "Remove"), /Undo this edit/);
+  await findRow(page, order).getByText("Send 10 crates").waitFor();
+  await clickButton(findRow(page, order), "Edit");
+  await user.callApi("PUT", `/rooms/${roomId}/redact/${order.event_id}/a`, {});
+  await sendText(page, "Send 30 crates");
+  await findMessage(page, "Send 30 crates").getByText("The message that you edited was removed").waitFor();
+  await clickButton(findMessage(page, "Send 30 crates"), "Edit");
+  await clickButton(page, "Send");
+  await findMessage(page, "Send 30 crates").getByText("Saved").waitFor();
+  assert.deepEqual(await user.readBodies(roomId), ["Send 30 crates"]);
 });

@@ -60,6 +60,7 @@ test("two people share one direct room, and an invite can be withdrawn", async (
   await clickButton(secondPage, "Accept");
   await clickButton(secondPage, "People");
   await clickButton(findPerson(secondPage, first), "Direct message");
+  await clickButton(secondPage.getByRole("dialog"), "Start chat");
   await findMessage(secondPage, "hello").waitFor();
   assert.equal((await second.callApi("GET", "/joined_rooms")).joined_rooms.length, 1);
 

@@ -2,7 +2,16 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { clickButton, saveScreenshot, waitUntil } from "../fixture.js";
-import { findMessage, pages, readTexts, selectRoom, sendText, waitForBadge, waitUntilOnScreen } from "../pages.js";
+import {
+  findMessage,
+  pages,
+  readTexts,
+  selectRoom,
+  sendText,
+  waitForBadge,
+  waitForReceiptDelay,
+  waitUntilOnScreen,
+} from "../pages.js";
 
 const LATE_DELAY_MILLIS = 10_000;
 const MAX_ROWS = 200;
@@ -169,7 +178,7 @@ test("after a heal the page points to a late message, and lists and labels 1,200
     .waitFor();
 });
 
-test("a queued message leaves unread what arrived before it, and a later one marks that as read", async () => {
+test("a queued message leaves unread what arrived before it, and so does a later one", async () => {
   const [reader, writer] = await pages.registerUsers(0, 0);
   const roomId = await reader.createRoom("Queued", writer);
   const page = await pages.openRoom(reader, "Queued");
@@ -182,7 +191,9 @@ test("a queued message leaves unread what arrived before it, and a later one mar
   await page.getByText("↑ 1,100 unread messages").waitFor();
   await waitForBadge(page, "1,100");
   await sendText(page, "answer");
-  await waitForBadge(page, "");
+  await findMessage(page, "answer").getByText("Remove").waitFor();
+  await waitForReceiptDelay(page);
+  await waitForBadge(page, "1,100");
 });
 
 test("removed messages do not hide the unread ones after them", async () => {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { clickButton, DESKTOP, saveScreenshot } from "../fixture.js";
-import { confirmAction, findMessage, findPerson, pages, selectRoom, sendText } from "../pages.js";
+import { confirmAction, findMessage, findPerson, findRow, pages, selectRoom, sendText } from "../pages.js";
 
 async function createRoom(owner, options, ...members) {
   const { room_id: roomId } = await owner.callApi("POST", "/createRoom", {
@@ -78,4 +78,29 @@ test("promotions on both sides of a split stay, and the sender of a canceled ban
   await selectRoom(adminPage, "Server notices");
   await findMessage(adminPage, `Your ban of ${west.id} was canceled`).waitFor();
   await saveScreenshot(adminPage, "server-notice");
+});
+
+test("a queued reply and a running edit keep their message through an upgrade, and the old room stays labeled", async () => {
+  const [owner, member] = await pages.registerUsers(0, 0);
+  const roomId = await createRoom(owner, { name: "Pumps", room_version: "12" }, member);
+  const question = await owner.sendText(roomId, "Which pump?");
+  const report = await member.sendText(roomId, "Two are broken");
+  const page = await pages.openRoom(member, "Pumps");
+  await page.route("**/send/**", (route) => route.abort());
+  await clickButton(findRow(page, question), "Reply");
+  await sendText(page, "The north one");
+  await clickButton(findRow(page, report), "Edit");
+  await page.locator("#draft").fill("Three are broken");
+  const upgrade = await owner.callApi("POST", `/rooms/${roomId}/upgrade`, { new_version: "org.dunmore.weft.2" });
+  await page.locator(".predecessor").waitFor();
+  await page.unrouteAll();
+  await page.locator("#draft-relation", { hasText: "Replying to" }).getByText("Two are broken").waitFor();
+  assert.equal(await page.locator("#draft").inputValue(), "Three are broken");
+  await findMessage(page, "The north one").getByText("Remove").waitFor();
+  await findMessage(page, "The north one").getByText("Which pump?").click();
+  await page.locator("#successor").waitFor();
+  await member.callApi("POST", `/rooms/${upgrade.replacement_room}/leave`, {});
+  await clickButton(page.locator("#room header"), "All rooms");
+  await page.locator("#room-list .room", { hasText: "Pumps" }).nth(1).waitFor({ state: "detached" });
+  await page.locator("#room-list").getByText("earlier chat").waitFor();
 });

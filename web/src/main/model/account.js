@@ -80,7 +80,7 @@ export async function logOut() {
   const request = callApi("POST", "/logout", {});
   deleteValues("outbox", "upload", "draft", "accepted", "encrypted");
   deleteKeyStores();
-  void deleteAllFiles();
+  deleteAllFiles();
   history.replaceState(null, "", "/");
   endSession();
   await request.catch(() => endSession("loggedOutLocally"));

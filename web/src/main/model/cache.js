@@ -35,6 +35,7 @@ export function saveRoom(room) {
     memberBeforeInvite: room.memberBeforeInvite,
     state: [...STATE_TYPES.flatMap((type) => room.state.listEvents(type)), ...members],
     timeline,
+    holders: room.network.createSnapshot(),
     unreadCount: room.unread.count,
     lastArrival: room.unread.lastArrival,
     reactions: [...room.reactions.listsByTargetId],
@@ -61,6 +62,7 @@ export function loadRooms() {
       Object.assign(room.timeline, entry.timeline);
       // Earlier releases cached reactions as rows.
       room.timeline.events = room.timeline.events.filter((event) => event.type !== REACTION_TYPE);
+      room.network.cachedHolders = entry.holders;
       room.unread.count = entry.unreadCount;
       room.unread.lastArrival = entry.lastArrival;
       room.late.arrivalTimesById = new Map(entry.arrivalTimes);

@@ -1,9 +1,9 @@
-/** @import { Room } from "./room.js" */
 import { openWhenJoined, requestRoomCreation } from "./actions.js";
 import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { findDirectInviter } from "./direct-chats.js";
-import { ENCRYPTION_TYPE } from "./events.js";
+import { ENCRYPTED_CHAT_PROPERTY, ENCRYPTION_TYPE } from "./events.js";
 import { InputError } from "./input-error.js";
+import { Room } from "./room.js";
 import { RoomState } from "./room-state.js";
 import { ownUserId } from "./storage.js";
 import { store } from "./store.js";
@@ -26,6 +26,8 @@ export async function openDirectRoom(userId, requiresEncryption = false) {
     (await joinDirectRoom(userId, requiresEncryption)) ??
     (await createDirectRoom(userId, requiresEncryption));
   const room = store.rooms.get(roomId);
+  // The sync may not have delivered the room's encryption event yet.
+  if (requiresEncryption) (room ?? new Room(roomId, "join")).markEncrypted();
   const currentId = room ? store.directChats.listRooms(room)[0].id : roomId;
   store.selectRoom(currentId);
   await addDirectRoom(userId, currentId);
@@ -81,8 +83,13 @@ async function createDirectRoom(userId, isEncrypted) {
   // A third user who is invited later must not read the earlier messages.
   const visibility = { type: "m.room.history_visibility", content: { history_visibility: "invited" } };
   const encryption = { type: ENCRYPTION_TYPE, content: { algorithm: "m.megolm.v1.aes-sha2" } };
-  const initialState = isEncrypted ? [visibility, encryption] : [visibility];
-  const options = { preset: "trusted_private_chat", is_direct: true, invite: [userId], initial_state: initialState };
+  const options = {
+    preset: "trusted_private_chat",
+    is_direct: true,
+    invite: [userId],
+    initial_state: isEncrypted ? [visibility, encryption] : [visibility],
+    ...(isEncrypted && { creation_content: { [ENCRYPTED_CHAT_PROPERTY]: true } }),
+  };
   try {
     return await requestRoomCreation(options, (roomId) => isPrivateWith(roomId, userId, isEncrypted));
   } catch (error) {

@@ -5,6 +5,7 @@
  * @property {string} sender
  * @property {number} origin_server_ts
  * @property {Record<string, any>} content
+ * @property {string} [room_id] absent in a sync response
  * @property {string} [state_key]
  * @property {string} [redacts]
  * @property {Record<string, any>} [unsigned]
@@ -22,6 +23,10 @@ export const ENCRYPTED_TYPE = "m.room.encrypted";
 export const ENCRYPTION_TYPE = "m.room.encryption";
 /** The property of the content of this page's messages that holds their transaction ID. */
 export const TRANSACTION_ID_PROPERTY = "org.dunmore.weft.transaction_id";
+/** The property of a create event that marks an encrypted chat, because a sync can deliver that event before the others. */
+export const ENCRYPTED_CHAT_PROPERTY = "org.dunmore.weft.encrypted";
+/** The property of an encrypted message's plaintext that lists the members for whom its sender had no device. */
+export const KEYLESS_USERS_PROPERTY = "org.dunmore.weft.keyless_users";
 /** The types that count as unread. */
 export const MESSAGE_TYPES = ["m.room.message", ENCRYPTED_TYPE];
 /** The types that other clients show as part of the conversation. Each has a row, at least with a placeholder. */
@@ -57,15 +62,18 @@ export function getArrivalIndex(event) {
 }
 
 /**
- * Returns `events` without the content that the redactions among `newEvents` remove.
+ * Returns `events` without the content that the redactions among `newEvents` remove: of their targets and of their edits.
  * @param {MatrixEvent[]} events
  * @param {MatrixEvent[]} newEvents
  * @returns {MatrixEvent[]}
  */
 export function applyRedactions(events, newEvents) {
   const redactedIds = new Set(newEvents.map((event) => event.redacts));
+  /** @param {MatrixEvent} event */
+  const hasRedactedOriginal = ({ content: { "m.relates_to": relation }, state_key: stateKey }) =>
+    stateKey === undefined && relation?.rel_type === "m.replace" && redactedIds.has(toText(relation.event_id));
   return events.map((event) =>
-    redactedIds.has(event.event_id)
+    redactedIds.has(event.event_id) || hasRedactedOriginal(event)
       ? {
           ...event,
           content: { membership: event.content.membership, sealed: event.content.sealed },

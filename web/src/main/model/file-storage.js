@@ -1,5 +1,6 @@
 import { ownUserId } from "./storage.js";
 
+const DATABASE_NAME = `weft.files.${ownUserId}`;
 const STORE_NAME = "files";
 
 /** The file of an unfinished upload is not in the browser's storage. */
@@ -13,7 +14,7 @@ export class LostFileError extends Error {}
  */
 function runTransaction(createRequest) {
   return new Promise((resolve, reject) => {
-    const opening = indexedDB.open(`weft.files.${ownUserId}`);
+    const opening = indexedDB.open(DATABASE_NAME);
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE_NAME);
     opening.onerror = reject;
     opening.onsuccess = () => resolve(opening.result);
@@ -54,5 +55,5 @@ export function deleteFile(id) {
 }
 
 export function deleteAllFiles() {
-  return runTransaction((files) => files.clear());
+  indexedDB.deleteDatabase(DATABASE_NAME);
 }

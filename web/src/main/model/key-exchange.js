@@ -4,9 +4,9 @@
 /** @import { InboxEntry } from "./key-store.js" */
 /** @import { Room } from "./room.js" */
 import { ApiError, callApi, createTransactionId, encodePath } from "./api.js";
-import { toUserIds } from "./crypto-library.js";
-import { ENCRYPTION_TYPE, toText } from "./events.js";
-import { applyInbox, ENCRYPTION_FAILED_CODE, hasKeyStore, runWithKeys } from "./key-store.js";
+import { toEncryptionError, toUserIds } from "./crypto-library.js";
+import { ENCRYPTION_TYPE, KEYLESS_USERS_PROPERTY, toText } from "./events.js";
+import { applyInbox, hasKeyStore, runWithKeys } from "./key-store.js";
 import { ownUserId, readValue, session, writeValue } from "./storage.js";
 import { Task } from "./task.js";
 
@@ -15,6 +15,8 @@ export const NO_RECIPIENT_CODE = "ORG.DUNMORE.WEFT_NO_RECIPIENT_KEYS";
 /** Each check asks the recipients' servers. A change of their devices in the sync ends the delay. */
 const RECIPIENT_CHECK_INTERVAL_MILLIS = 30_000;
 const NO_RECIPIENT_BODY = { errcode: NO_RECIPIENT_CODE, retry_after_ms: RECIPIENT_CHECK_INTERVAL_MILLIS };
+/** A message names at most this many members who cannot decrypt it. */
+const MAX_KEYLESS_USER_COUNT = 20;
 
 /** Publishes this device's keys, receives room keys, and shares this device's room keys before it encrypts with them. */
 export class KeyExchange {
@@ -48,7 +50,7 @@ export class KeyExchange {
     try {
       writeValue("inbox", entry.id, entry);
     } catch (error) {
-      throw new ApiError(500, { errcode: ENCRYPTION_FAILED_CODE, error: String(error) });
+      throw toEncryptionError(error);
     } finally {
       this.task.isStale = true;
     }
@@ -79,7 +81,7 @@ export class KeyExchange {
         callApi("GET", "/_weft/client/v1/boot"),
       ]);
       const userIds = await this.#loadRecipients(machine, library, room, memberEvents);
-      await claimKeys(machine, library, userIds);
+      const keylessIds = (await claimKeys(machine, library, userIds)).slice(0, MAX_KEYLESS_USER_COUNT);
       const settings = createSettings(library, room);
       const roomId = new library.RoomId(room.id);
       if (readValue("boot", room.id) !== bootId) {
@@ -90,7 +92,8 @@ export class KeyExchange {
       for (const request of await machine.shareRoomKey(roomId, toUserIds(library, userIds), settings))
         await sendRequest(machine, library, request);
       this.#queriedRoomIds.add(room.id);
-      return JSON.parse(await machine.encryptRoomEvent(roomId, type, JSON.stringify(content)));
+      const plaintext = keylessIds.length > 0 ? { ...content, [KEYLESS_USERS_PROPERTY]: keylessIds } : content;
+      return JSON.parse(await machine.encryptRoomEvent(roomId, type, JSON.stringify(plaintext)));
     });
   }
 
@@ -132,7 +135,8 @@ export class KeyExchange {
 }
 
 /**
- * Starts the missing Olm sessions. Throws ApiError if there are other users, and none would get the room key.
+ * Starts the missing Olm sessions, and returns the other users who would not get the room key. Throws ApiError if
+ * there are other users, and none would get it.
  * @param {OlmMachine} machine
  * @param {CryptoLibrary} library
  * @param {string[]} userIds
@@ -145,20 +149,21 @@ async function claimKeys(machine, library, userIds) {
     library,
     userIds.filter((userId) => userId !== ownUserId),
   );
-  let hasRecipient = otherUserIds.length === 0;
+  const keylessIds = [];
   for (const userId of otherUserIds) {
     const devices = await machine.getUserDevices(userId);
-    hasRecipient = devices
+    const hasDevice = devices
       .keys()
       .map(String)
       .some((deviceId) => !requestedKeys[`${userId}`]?.[deviceId] || response.one_time_keys[`${userId}`]?.[deviceId]);
     // The object keeps the store's database open.
     devices.free();
-    if (hasRecipient) break;
+    if (!hasDevice) keylessIds.push(`${userId}`);
   }
   // The library would skip a device with a failed claim for minutes, so it does not get this response.
-  if (!hasRecipient) throw new ApiError(503, NO_RECIPIENT_BODY);
+  if (keylessIds.length > 0 && keylessIds.length === otherUserIds.length) throw new ApiError(503, NO_RECIPIENT_BODY);
   if (request) await machine.markRequestAsSent(request.id, request.type, JSON.stringify(response));
+  return keylessIds;
 }
 
 /** @param {Room} room */

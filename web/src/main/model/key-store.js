@@ -3,13 +3,11 @@
 /** @import { MatrixEvent } from "./events.js" */
 import { ApiError, createTransactionId } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { loadCryptoLibrary, toUserIds } from "./crypto-library.js";
+import { loadCryptoLibrary, toEncryptionError, toUserIds } from "./crypto-library.js";
 import { InputError } from "./input-error.js";
 import { deleteValues, endSession, listValues, ownUserId, readValue, session, writeValue } from "./storage.js";
 import { TabLock } from "./tab-lock.js";
 
-/** The error code of a failure of the library or its storage. */
-export const ENCRYPTION_FAILED_CODE = "ORG.DUNMORE.WEFT_ENCRYPTION_FAILED";
 /** The PBKDF2 iterations that protect a key file, as in Element. */
 const KEY_FILE_ROUND_COUNT = 500_000;
 
@@ -59,9 +57,7 @@ export async function runWithKeys(action) {
     const library = await loadCryptoLibrary();
     return await lock.runAction((machine) => action(machine, library));
   } catch (error) {
-    throw error instanceof ApiError
-      ? error
-      : new ApiError(500, { errcode: ENCRYPTION_FAILED_CODE, error: String(error) });
+    throw toEncryptionError(error);
   }
 }
 

@@ -21,6 +21,8 @@ export class LateMessages {
   page;
   /** @type {string[]} the tokens that led to the present page */
   pageTokens = [];
+  /** @type {string[]} the entries of `page` that are on the screen */
+  visibleIds = [];
   listTask = new Task(LIST_INTERVAL_MILLIS);
   #nextPrefetchMillis = 0;
   #labelTask = new Task();

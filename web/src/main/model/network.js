@@ -21,12 +21,16 @@ const MAX_HOLDERS_INTERVAL_MILLIS = 10_000;
  * @property {{user_id: string, sender: string | null, state: string}[]} [undelivered_invites]
  */
 
+/** @typedef {{serverSetId: string, countsByEventId: Record<string, number | undefined>}} HolderSnapshot */
+
 /** A room's replication: unreachable servers, the progress of a catch-up, and who holds the user's messages. */
 export class RoomNetwork {
   /** @type {RoomStatus | undefined} */
   status;
   /** The events that have arrived in the running catch-up since the page first saw it. */
   receivedCount = 0;
+  /** @type {HolderSnapshot | undefined} what was known before a reload; unreachable holders cannot be counted again */
+  cachedHolders;
   #statusRequestMillis = 0;
   #statusTask = new Task(STATUS_INTERVAL_MILLIS);
   /** @type {{index: number, count: number}[]} the holders of the user's messages, by arrival index */
@@ -61,15 +65,25 @@ export class RoomNetwork {
    */
   getHolders(event) {
     const index = getArrivalIndex(event);
+    const counts = this.#holderCounts.filter((entry) => entry.index >= index).map(({ count }) => count);
     return {
-      holderCount: Math.max(1, ...this.#holderCounts.filter((entry) => entry.index >= index).map(({ count }) => count)),
+      holderCount: Math.max(this.cachedHolders?.countsByEventId[event.event_id] ?? 1, ...counts),
       isLowerBound: index !== this.#polledIndex,
+    };
+  }
+
+  /** @returns {HolderSnapshot} by event ID, because a restore of the server reuses arrival indexes */
+  createSnapshot() {
+    const events = this.#room.timeline.events.filter(isOwnMessage);
+    return {
+      serverSetId: this.#serverSetId || (this.cachedHolders?.serverSetId ?? ""),
+      countsByEventId: Object.fromEntries(events.map((event) => [event.event_id, this.getHolders(event).holderCount])),
     };
   }
 
   startRequests() {
     this.#statusTask.startIfDue(() => this.#loadStatus());
-    const event = this.#room.timeline.events.findLast((event) => isMessage(event) && event.sender === ownUserId);
+    const event = this.#room.timeline.events.findLast(isOwnMessage);
     if (!event || !this.status || this.getHolders(event).holderCount >= this.status.server_count) return;
     if (getArrivalIndex(event) !== this.#polledIndex) {
       this.#polledIndex = getArrivalIndex(event);
@@ -91,6 +105,7 @@ export class RoomNetwork {
       this.#holderCounts = [];
       this.#resetHoldersInterval();
     }
+    if (status.server_set_id !== this.cachedHolders?.serverSetId) this.cachedHolders = undefined;
     this.status = status;
     this.#statusRequestMillis = requestMillis;
   }
@@ -115,4 +130,9 @@ export class RoomNetwork {
     this.#holdersTask.intervalMillis = MIN_HOLDERS_INTERVAL_MILLIS;
     this.#holdersTask.cancelDelay();
   }
+}
+
+/** @param {MatrixEvent} event */
+function isOwnMessage(event) {
+  return isMessage(event) && event.sender === ownUserId;
 }

@@ -4,7 +4,14 @@
 import { ApiError, callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { createTextContent } from "./draft-relation.js";
-import { ENCRYPTED_TYPE, getArrivalIndex, MESSAGE_TYPES, REACTION_TYPE, TRANSACTION_ID_PROPERTY } from "./events.js";
+import {
+  ENCRYPTED_TYPE,
+  getArrivalIndex,
+  isRedacted,
+  MESSAGE_TYPES,
+  REACTION_TYPE,
+  TRANSACTION_ID_PROPERTY,
+} from "./events.js";
 import { NO_RECIPIENT_CODE } from "./key-exchange.js";
 import { Room } from "./room.js";
 import { listValues, ownUserId, readValue, session, writeValue } from "./storage.js";
@@ -17,6 +24,8 @@ const UNENCRYPTED_ROOM_QUERY = "?org.dunmore.weft.unless_encrypted=true";
 const ENCRYPTED_ROOM_CODE = "ORG.DUNMORE.WEFT_ENCRYPTED_ROOM";
 /** The error code with which the page refuses a file that it uploaded before its room was encrypted. */
 export const UNENCRYPTED_FILE_CODE = "ORG.DUNMORE.WEFT_UNENCRYPTED_FILE";
+/** The error code with which the page refuses an edit of a removed message. */
+export const REDACTED_ORIGINAL_CODE = "ORG.DUNMORE.WEFT_REDACTED_ORIGINAL";
 
 /**
  * @typedef {object} Attempt
@@ -154,14 +163,16 @@ export class Outbox {
   }
 
   /**
-   * Returns the event's ID, or undefined if the user has canceled the message during its encryption.
+   * Returns the event's ID, or undefined if the user has canceled the message during its preparation.
    * @param {Room} room
    * @param {OutgoingMessage} message
    * @param {boolean} isEncrypted
    * @returns {Promise<string | undefined>}
    */
   async #putEvent(room, message, isEncrypted) {
-    const { transactionId, reactionTargetId, attachment } = message;
+    const { transactionId, reactionTargetId, attachment, relation } = message;
+    const original = relation?.edit && (await fetchOptional(encodePath`/rooms/${room.id}/event/${relation.eventId}`));
+    if (original && isRedacted(original)) throw new ApiError(400, { errcode: REDACTED_ORIGINAL_CODE });
     // A queued message can reach the server after others that the user has not seen.
     const metadata = { [TRANSACTION_ID_PROPERTY]: transactionId, "org.dunmore.weft.keeps_unread": true };
     let type = reactionTargetId ? REACTION_TYPE : "m.room.message";
@@ -175,8 +186,8 @@ export class Outbox {
       content = { ...(await this.#keyExchange.encryptContent(room, type, content)), ...metadata };
       if (files.length > 0) content["org.dunmore.weft.files"] = files;
       type = ENCRYPTED_TYPE;
-      if (!readValue("outbox", transactionId)) return undefined;
     }
+    if (!readValue("outbox", transactionId)) return undefined;
     const query = type === "m.room.message" ? UNENCRYPTED_ROOM_QUERY : "";
     return (await callApi("PUT", encodePath`/rooms/${room.id}/send/${type}/${transactionId}` + query, content))
       .event_id;

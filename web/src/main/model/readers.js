@@ -2,6 +2,7 @@
 /** @import { Room } from "./room.js" */
 import { callApi, encodePath } from "./api.js";
 import { getArrivalIndex, isMessage } from "./events.js";
+import { findLatestEdit } from "./relations.js";
 import { ownUserId } from "./storage.js";
 import { Task } from "./task.js";
 
@@ -11,14 +12,19 @@ const MAX_EVENT_COUNT = 50;
 
 /** Polls how many other users have read the messages on the screen. */
 export class Readers {
-  /** @type {Map<string, number>} */
-  countsByEventId = new Map();
+  /** @type {Map<string, number>} by the ID of a message's current version */
+  #countsByEventId = new Map();
   #task = new Task(INTERVAL_MILLIS);
   #room;
 
   /** @param {Room} room */
   constructor(room) {
     this.#room = room;
+  }
+
+  /** @param {MatrixEvent} event */
+  getCount(event) {
+    return this.#countsByEventId.get(getCurrentVersion(event).event_id);
   }
 
   startRequest() {
@@ -30,25 +36,33 @@ export class Readers {
     if (events.length === 0 || joinedCount < 2 || !timeline.isCurrent()) return;
     this.#task.startIfDue(async () => {
       const results = await fetchReaders(id, events, 1);
-      for (const [index, { count }] of results.entries()) this.countsByEventId.set(events[index].event_id, count);
-      for (const eventId of this.countsByEventId.keys())
-        if (timeline.findIndex(eventId) < 0) this.countsByEventId.delete(eventId);
+      for (const [index, { count }] of results.entries())
+        this.#countsByEventId.set(getCurrentVersion(events[index]).event_id, count);
+      const usedIds = new Set(timeline.events.map((event) => getCurrentVersion(event).event_id));
+      for (const eventId of this.#countsByEventId.keys())
+        if (!usedIds.has(eventId)) this.#countsByEventId.delete(eventId);
     });
   }
 }
 
+/** @param {MatrixEvent} event */
+function getCurrentVersion(event) {
+  return findLatestEdit(event) ?? event;
+}
+
 /**
- * Returns the readers of each event, without its sender and the user, whom the server lists first.
+ * Returns the readers of each event's current text, without its sender and the user, whom the server lists first.
  * @param {string} roomId
  * @param {MatrixEvent[]} events
  * @param {number} maxNameCount
  */
 export async function fetchReaders(roomId, events, maxNameCount) {
   const path = encodePath`/_weft/client/v1/rooms/${roomId}/readers?limit=${maxNameCount}`;
+  const indexes = events.map(getCurrentVersion).map(getArrivalIndex);
   /** @type {Record<number, {count: number, user_ids: string[]} | undefined>} */
-  const response = await callApi("GET", `${path}&indexes=${events.map(getArrivalIndex).join()}`);
-  return events.map((event) => {
-    const { count = 0, user_ids: userIds = [] } = response[getArrivalIndex(event)] ?? {};
+  const response = await callApi("GET", `${path}&indexes=${indexes.join()}`);
+  return indexes.map((index) => {
+    const { count = 0, user_ids: userIds = [] } = response[index] ?? {};
     return {
       count: count - Number(userIds.includes(ownUserId)),
       userIds: userIds.filter((userId) => userId !== ownUserId),

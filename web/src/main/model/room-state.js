@@ -68,6 +68,13 @@ export class RoomState {
       .map((event) => toText(event.state_key));
   }
 
+  /** Omits the users whose invite was declined or withdrawn. */
+  listFormerMemberIds() {
+    return this.listUserIds("leave").filter(
+      (userId) => this.getEvent(MEMBER_TYPE, userId)?.unsigned?.prev_content?.membership !== "invite",
+    );
+  }
+
   /**
    * @param {"user" | "server"} scope
    * @param {string} target

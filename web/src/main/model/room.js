@@ -2,7 +2,7 @@
 /** @import { MatrixEvent } from "./events.js" */
 import { callApi, encodePath } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { getArrivalIndex, MEMBER_TYPE, POWER_TYPE, SEAL_TYPE, toText } from "./events.js";
+import { ENCRYPTED_CHAT_PROPERTY, getArrivalIndex, MEMBER_TYPE, POWER_TYPE, SEAL_TYPE, toText } from "./events.js";
 import { LateMessages } from "./late.js";
 import { ModerationHistory } from "./moderation.js";
 import { RoomNetwork } from "./network.js";
@@ -75,7 +75,11 @@ export class Room {
 
   /** A room stays encrypted for this user if a heal or a restore drops its encryption event. */
   isEncrypted() {
-    return this.#wasEncrypted || this.state.isEncrypted();
+    return (
+      this.#wasEncrypted ||
+      this.state.isEncrypted() ||
+      this.state.getContent("m.room.create")[ENCRYPTED_CHAT_PROPERTY] === true
+    );
   }
 
   markEncrypted() {
@@ -148,6 +152,13 @@ export class Room {
     notifyChange();
   }
 
+  /** @param {string} text a message that another tab has queued; that tab also updates the stored draft */
+  dropSentDraft(text) {
+    if (text !== this.draftText) return;
+    this.draftText = this.draftRelation?.edit?.previousDraft ?? "";
+    this.draftRelation = null;
+  }
+
   /**
    * @param {Section} section
    * @param {Record<string, any>} update the room's part of a sync response
@@ -159,7 +170,7 @@ export class Room {
       this.historicState = this.state;
       this.state = new RoomState();
       this.unread = new UnreadTracker(this);
-      this.network = new RoomNetwork(this);
+      this.network = Object.assign(new RoomNetwork(this), { cachedHolders: this.network.createSnapshot() });
       this.moderation = new ModerationHistory(this);
       this.isFromCache = false;
     }

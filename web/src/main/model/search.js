@@ -1,7 +1,7 @@
 /** @import { MatrixEvent } from "./events.js" */
 import { callApi, encodePath, fetchOptional } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { isMessage } from "./events.js";
+import { isMessage, isRedacted } from "./events.js";
 import { applyChanges, findLatestEdit, isEdit, isValidEdit } from "./relations.js";
 
 const PAGE_LENGTH = 20;
@@ -42,12 +42,12 @@ export class Search {
       search_categories: { room_events: criteria },
     });
     const page = response.search_categories.room_events;
-    const currentResults = [];
-    for (const { result } of page.results)
-      if (!(await isObsoleteEdit(result.room_id, result))) currentResults.push(result);
-    for (const result of currentResults) {
-      this.results.push({ roomId: result.room_id, eventId: result.event_id, events: [result] });
+    const newResults = [];
+    for (const { result } of page.results) {
+      const event = await findShownMessage(result.room_id, result);
+      if (event) newResults.push({ roomId: result.room_id, eventId: event.event_id, events: [event] });
     }
+    this.results.push(...newResults);
     this.nextToken = page.next_batch ?? "";
     notifyChange();
   }
@@ -56,7 +56,9 @@ export class Search {
   async loadContext(result) {
     const path = encodePath`/rooms/${result.roomId}/context/${result.eventId}?limit=${CONTEXT_EVENT_COUNT}`;
     const context = await callApi("GET", path + encodePath`&filter=${JSON.stringify({ lazy_load_members: true })}`);
-    result.events = [...context.events_before.reverse(), context.event, ...context.events_after].filter(isMessage);
+    result.events = [...context.events_before.reverse(), context.event, ...context.events_after].filter(
+      (event) => event === context.event || (isMessage(event) && !isEdit(event)),
+    );
     result.hasContext = true;
     notifyChange();
   }
@@ -73,15 +75,17 @@ export class Search {
 }
 
 /**
- * Returns whether `event` is an edit that a later one has replaced, or whose message was removed.
+ * Returns the message whose current text is that of the match `event`, or undefined if no message shows that text.
  * @param {string} roomId
  * @param {MatrixEvent} event
+ * @returns {Promise<MatrixEvent | undefined>}
  */
-async function isObsoleteEdit(roomId, event) {
+async function findShownMessage(roomId, event) {
+  if (!isEdit(event)) return findLatestEdit(event) ? undefined : event;
   const originalId = event.content["m.relates_to"]?.event_id;
-  if (!isEdit(event) || typeof originalId !== "string" || !/^\$[\w-]{43}$/.test(originalId)) return false;
+  if (typeof originalId !== "string" || !/^\$[\w-]{43}$/.test(originalId)) return undefined;
   const original = await fetchOptional(encodePath`/rooms/${roomId}/event/${originalId}`);
-  return (
-    original !== undefined && isValidEdit(event, original) && findLatestEdit(original)?.event_id !== event.event_id
-  );
+  if (!original || isRedacted(original)) return undefined;
+  if (!isValidEdit(event, original)) return event;
+  return findLatestEdit(original)?.event_id === event.event_id ? original : undefined;
 }

@@ -1,7 +1,7 @@
 /** @import { TextKey } from "../text/translate.js" */
 import { notifyChange } from "./changes.js";
 
-/** @typedef {{user_id: string, device_id: string, access_token: string}} Session */
+/** @typedef {{user_id: string, device_id: string, access_token: string, createsKeys?: boolean}} Session */
 /** @typedef {"outbox" | "upload" | "draft" | "accepted" | "cache" | "encrypted" | "device" | "inbox" | "revision" | "boot"} Category */
 
 const SESSION_KEY = "weft.session";
@@ -23,9 +23,12 @@ addEventListener("storage", () => {
   else if (newSession !== null && newSession !== storedSession) location.reload();
 });
 
-/** @param {Session} newSession */
+/**
+ * A new login creates its encryption keys at once, so that others can start an encrypted chat with it in a later split.
+ * @param {Session} newSession
+ */
 export function startSession(newSession) {
-  localStorage.setItem(SESSION_KEY, JSON.stringify(newSession));
+  localStorage.setItem(SESSION_KEY, JSON.stringify({ ...newSession, createsKeys: true }));
   location.reload();
 }
 

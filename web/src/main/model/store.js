@@ -15,6 +15,7 @@ import { Outbox } from "./outbox.js";
 import { getTargetId } from "./relations.js";
 import { Room } from "./room.js";
 import { RoomBadges } from "./room-badges.js";
+import { session } from "./storage.js";
 import { SyncLoop } from "./sync.js";
 import { Upgrades } from "./upgrades.js";
 import { Uploads } from "./upload-queue.js";
@@ -54,6 +55,11 @@ class Store {
     addEventListener("beforeunload", (event) => {
       if (this.recording?.status === "recording" || this.fileRequests.hasRunningRequest()) event.preventDefault();
     });
+    addEventListener("storage", ({ key, oldValue, newValue }) => {
+      if (!key?.startsWith("weft.outbox.") || oldValue || !newValue) return;
+      const { roomId, text } = JSON.parse(newValue);
+      this.rooms.get(roomId)?.dropSentDraft(text);
+    });
     addEventListener("pagehide", () => this.#saveRooms());
     document.addEventListener("visibilitychange", () => (document.hidden ? this.#saveRooms() : notifyChange()));
     setInterval(notifyChange, TICK_INTERVAL_MILLIS);
@@ -76,6 +82,10 @@ class Store {
       if (this.sync.failure) throw this.sync.failure;
       await sleepMillis(TICK_INTERVAL_MILLIS);
     }
+  }
+
+  hasEncryptedRoom() {
+    return [...this.rooms.values()].some((room) => room.isEncrypted());
   }
 
   getOpenRoom() {
@@ -105,16 +115,6 @@ class Store {
     room.timeline.jumpToEvent(eventId);
   }
 
-  /**
-   * Shows the end of `room` after the user has written there. Without a connection the unread messages may be missing
-   * from the screen, and those of a heal lie among messages that the user has read, so these stay unread.
-   * @param {Room} room
-   */
-  handleOwnMessage(room) {
-    room.timeline.jumpToEvent("");
-    if (room.unread.count > 0 && !this.sync.failure && !room.unread.mayHaveLateMessages()) room.unread.markAllRead();
-  }
-
   discardRecording() {
     void this.recording?.releaseMicrophone();
     this.recording = undefined;
@@ -123,6 +123,8 @@ class Store {
 
   /** @param {string} panel */
   selectPanel(panel) {
+    const late = this.getOpenRoom()?.late;
+    if (panel !== "late" && late?.pageTokens.length) late.selectPage([]);
     this.panel = panel;
     notifyChange();
   }
@@ -134,8 +136,11 @@ class Store {
     notifyChange();
   }
 
-  /** Call it after each render, when the timeline's viewport is known. */
-  startRequests() {
+  /**
+   * Call it after each render, when the viewport is known.
+   * @param {boolean} isRoomCovered whether a dialog hides the open room
+   */
+  startRequests(isRoomCovered) {
     this.joins.removeFinishedEntries();
     const successor = this.upgrades.followOpenRoom(this.getOpenRoom());
     if (successor) this.selectRoom(successor.id);
@@ -158,8 +163,14 @@ class Store {
     if (room.timeline.isCurrent()) room.reactions.startRequest();
     if (room.section !== "join") return room.moderation.startBanRequest();
     room.network.startRequests();
+    if (!isRoomCovered && ["chat", "late"].includes(this.panel)) {
+      const { visibleIds } = this.panel === "late" ? room.late : room.timeline;
+      const visibleEvents = shownEvents
+        .filter((event) => visibleIds.includes(event.event_id))
+        .map((event) => this.decryption.getPlainEvent(room.id, event));
+      room.unread.recordViewport(visibleEvents, this.panel === "chat");
+    }
     if (this.panel === "chat") {
-      room.unread.recordViewport();
       room.late.startLabelRequest();
       room.readers.startRequest();
       room.moderation.startTargetRequest();
@@ -173,7 +184,11 @@ class Store {
 
   /** An invite counts, because its sender's messages wait for this device's keys. */
   #needsKeys() {
-    return hasKeyStore() || [...this.rooms.values()].some((room) => room.section !== "leave" && room.isEncrypted());
+    return (
+      hasKeyStore() ||
+      session?.createsKeys === true ||
+      [...this.rooms.values()].some((room) => room.section !== "leave" && room.isEncrypted())
+    );
   }
 
   /** A restored server reuses arrival indexes and may lack rooms, so each room counts as cached until a sync confirms it. */

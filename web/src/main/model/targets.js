@@ -3,6 +3,7 @@
 import { callApi, encodePath, requireApiError } from "./api.js";
 import { applyChanges, losesEdit } from "./relations.js";
 import { Task } from "./task.js";
+import { getPredecessorId } from "./upgrades.js";
 
 /** The events that replies and edits refer to. Those outside the timeline's window are fetched. */
 export class RelationTargets {
@@ -50,13 +51,26 @@ export class RelationTargets {
     if (!targetId) return;
     this.#task.startIfDue(async () => {
       this.#concurrentEvents = [];
-      try {
-        eventsById.set(targetId, await callApi("GET", encodePath`/rooms/${this.#room.id}/event/${targetId}`));
-      } catch (error) {
-        if (requireApiError(error).isTemporary()) throw error;
-        eventsById.set(targetId, null);
-      }
+      // A reply that was written before an upgrade is sent to the new room.
+      const predecessorId = getPredecessorId(this.#room);
+      const event = await fetchEvent(this.#room.id, targetId);
+      eventsById.set(targetId, event ?? (predecessorId ? await fetchEvent(predecessorId, targetId) : null));
       this.addLiveEvents(this.#concurrentEvents.splice(0));
     });
+  }
+}
+
+/**
+ * Returns null if the server does not show the event.
+ * @param {string} roomId
+ * @param {string} eventId
+ * @returns {Promise<MatrixEvent | null>}
+ */
+async function fetchEvent(roomId, eventId) {
+  try {
+    return await callApi("GET", encodePath`/rooms/${roomId}/event/${eventId}`);
+  } catch (error) {
+    if (requireApiError(error).isTemporary()) throw error;
+    return null;
   }
 }

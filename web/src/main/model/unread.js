@@ -3,6 +3,7 @@
 import { callApi, encodePath } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { getArrivalIndex, isMessage, isRedacted, MESSAGE_TYPES } from "./events.js";
+import { isEdit } from "./relations.js";
 import { ownUserId } from "./storage.js";
 import { Task } from "./task.js";
 
@@ -12,7 +13,8 @@ const REQUEST_INTERVAL_MILLIS = 1000;
 
 /**
  * A room's unread messages. A receipt covers every earlier arrival, wherever it is in the history. So one is sent only
- * after all unread messages were on the screen, or, if there are at least MAX_TRACKED_MESSAGES, the first and the newest.
+ * after all unread messages were readable on the screen, or, if there are at least MAX_TRACKED_MESSAGES, the first and
+ * the newest. An edit needs a receipt too, although the server does not count it.
  */
 export class UnreadTracker {
   /** The server's count. */
@@ -21,13 +23,15 @@ export class UnreadTracker {
   lastArrival = { eventId: "", index: -1 };
   /** The message above which the timeline shows its "new messages" line. */
   dividerId = "";
+  /** Whether the first unread message is on the screen, but cannot be decrypted. */
+  isBlocked = false;
   /** @type {MatrixEvent[]} the first unread messages, in history order */
   #messages = [];
   #hasAllMessages = false;
   /** Whether nothing was unread at some time since the room was opened. A message seen on arrival then needs no line. */
   #hasCaughtUp = false;
-  /** @type {Set<string>} */
-  #seenIds = new Set();
+  /** @type {Map<string, MatrixEvent>} the messages after #readIndex that were readable on the screen */
+  #seenEventsById = new Map();
   #readIndex = -1;
   /** @type {Map<"m.read" | "m.read.private", string>} the event ID of each unconfirmed receipt, by its type */
   #pendingReceipts = new Map();
@@ -62,78 +66,63 @@ export class UnreadTracker {
       this.lastArrival = { eventId: event.event_id, index };
       if (isMessage(event) && event.sender !== ownUserId) this.#addMessage(event);
     }
-    if (this.count === 0) {
-      this.#dropMessages(Math.max(this.#readIndex, ...events.slice(-MAX_TRACKED_MESSAGES).map(getArrivalIndex)));
-      this.#messages = [];
-      this.#hasAllMessages = true;
-    } else if (this.count > previousCount && this.#readIndex >= this.lastArrival.index) {
+    if (this.count > previousCount && this.#readIndex >= this.lastArrival.index) {
       // Arrival indexes have decreased, so the server's disk was restored.
       this.#readIndex = -1;
       this.markStale();
-    } else if (this.count < previousCount || (this.#hasAllMessages && this.count < this.#messages.length)) {
+    } else if (this.#hasAllMessages ? this.count < countOriginals(this.#messages) : this.count < previousCount) {
       this.markStale();
     }
   }
 
   /** Returns the first unread message that has not been on the screen. */
   findFirstUnseen() {
-    return this.count > 0 ? this.#messages.find((event) => !this.#seenIds.has(event.event_id)) : undefined;
+    return this.count > 0 ? this.#messages.find((event) => !this.#isSeen(event)) : undefined;
   }
 
   countUnseen() {
     if (this.count === 0 || this.#readIndex >= this.lastArrival.index) return 0;
-    return Math.max(
-      0,
-      Math.min(this.count, (this.#hasAllMessages ? this.#messages.length : this.count) - this.#seenIds.size),
-    );
+    const seenCount = this.#messages.filter((event) => this.#isSeen(event)).length;
+    return Math.max(0, Math.min(this.count, (this.#hasAllMessages ? this.#messages.length : this.count) - seenCount));
   }
 
-  /** Returns whether a message that has not been on the screen may precede, in the history, one that arrived before it. */
-  mayHaveLateMessages() {
-    const { timeline, late } = this.#room;
-    if (!this.#listTask.isCurrent()) return true;
-    const first = this.findFirstUnseen();
-    if (!first) return false;
-    const followers = timeline.isAboveViewport(first)
-      ? timeline.events.slice(timeline.findIndex(first.event_id) + 1)
-      : [];
-    const minUnreadIndex = Math.min(...this.#messages.map(getArrivalIndex));
-    return (
-      followers.some((event) => getArrivalIndex(event) < getArrivalIndex(first)) ||
-      (late.page?.events ?? []).some(
-        (event) => getArrivalIndex(event) >= minUnreadIndex && !this.#seenIds.has(event.event_id),
-      )
-    );
-  }
-
-  /** @param {boolean} hasSeenMessages whether the unread messages were on the screen; only then do other users learn of it */
-  markAllRead(hasSeenMessages = false) {
-    this.#pendingReceipts.set(hasSeenMessages ? "m.read" : "m.read.private", this.lastArrival.eventId);
+  /** Clears the count. Other users learn only of the messages that were on the screen. */
+  markAllRead() {
+    this.#confirmSeenPrefix();
+    this.#queueReceipt("m.read.private", this.lastArrival);
     this.#hasAllMessages = true;
-    this.#dropMessages(this.lastArrival.index);
-    notifyChange();
   }
 
-  /** Call it while the user can see the timeline. */
-  recordViewport() {
+  /**
+   * Call it while the user can see the timeline or the list of late messages.
+   * @param {MatrixEvent[]} visibleEvents in their decrypted form
+   * @param {boolean} isTimeline
+   */
+  recordViewport(visibleEvents, isTimeline) {
     const { timeline } = this.#room;
-    const seenCount = this.#seenIds.size;
-    for (const { event_id: eventId } of this.#messages) {
-      if (timeline.visibleIds.includes(eventId)) this.#seenIds.add(eventId);
-    }
-    if (this.#seenIds.size > seenCount) notifyChange();
-    this.#hasCaughtUp ||= this.count === 0;
-    if (this.count === 0) return;
+    this.#recordSeenEvents(visibleEvents);
+    if (isTimeline) this.#hasCaughtUp ||= this.count === 0;
     this.#listTask.startIfStale(() => this.#loadMessages());
-    if (!this.#listTask.isCurrent() || !timeline.isCurrent() || this.#readIndex >= this.lastArrival.index) return;
-    const firstUnseen = this.findFirstUnseen();
+    const firstUnseen = this.#messages.find((event) => !this.#isSeen(event));
+    this.isBlocked = visibleEvents.some(
+      (event) => event.event_id === firstUnseen?.event_id && event.decryptionState !== "pending",
+    );
+    if (this.count + this.#messages.length === 0 || this.#readIndex >= this.lastArrival.index) return;
+    if (!this.#listTask.isCurrent() || (isTimeline && !timeline.isCurrent())) return;
     const [first] = this.#messages;
-    if (first && first.event_id !== this.dividerId && (first === firstUnseen || !this.#hasCaughtUp)) {
+    const needsDivider = isTimeline && this.count > 0 && (first === firstUnseen || !this.#hasCaughtUp);
+    if (first && first.event_id !== this.dividerId && needsDivider) {
       this.dividerId = first.event_id;
       notifyChange();
     }
-    const hasSeenBothEnds = !timeline.anchor && !timeline.edges.f && (!first || first !== firstUnseen);
-    if (this.#hasAllMessages ? !firstUnseen : hasSeenBothEnds) this.markAllRead(true);
+    const isAtEnd = isTimeline && !timeline.anchor && !timeline.edges.f && visibleEvents.every(isReadable);
+    const hasSeenBothEnds = !this.#hasAllMessages && isAtEnd && (!first || first !== firstUnseen);
+    if (hasSeenBothEnds || (!firstUnseen && (this.#hasAllMessages || this.#hasSeenCount()))) {
+      this.#queueReceipt("m.read", this.lastArrival);
+      this.#hasAllMessages = true;
+    } else if (this.isBlocked) {
+      this.#confirmSeenPrefix();
+    }
   }
 
   sendPendingReceipt() {
@@ -149,6 +138,47 @@ export class UnreadTracker {
   }
 
   /** @param {MatrixEvent} event */
+  #isSeen(event) {
+    return this.#seenEventsById.has(event.event_id);
+  }
+
+  /** @param {MatrixEvent[]} events */
+  #recordSeenEvents(events) {
+    for (const event of events.filter(isReadable)) {
+      if (event.sender === ownUserId || getArrivalIndex(event) <= this.#readIndex || this.#isSeen(event)) continue;
+      this.#seenEventsById.set(event.event_id, event);
+      notifyChange();
+    }
+  }
+
+  /** Returns whether as many unread messages were on the screen as the server counts. */
+  #hasSeenCount() {
+    const minIndex = Math.min(...this.#messages.map(getArrivalIndex));
+    const events = [...this.#seenEventsById.values()].filter(
+      (event) => isMessage(event) && !isRedacted(event) && getArrivalIndex(event) >= minIndex,
+    );
+    return this.count > 0 && countOriginals(events) >= this.count;
+  }
+
+  /** Sends a public receipt for the messages that arrived before the first unseen one. */
+  #confirmSeenPrefix() {
+    if (!this.#hasAllMessages || !this.#listTask.isCurrent()) return;
+    const events = [...this.#messages].sort((a, b) => getArrivalIndex(a) - getArrivalIndex(b));
+    const last = events[events.findIndex((event) => !this.#isSeen(event)) - 1];
+    if (last) this.#queueReceipt("m.read", { eventId: last.event_id, index: getArrivalIndex(last) });
+  }
+
+  /**
+   * @param {"m.read" | "m.read.private"} type
+   * @param {{eventId: string, index: number}} arrival
+   */
+  #queueReceipt(type, { eventId, index }) {
+    this.#pendingReceipts.set(type, eventId);
+    this.#dropMessages(index);
+    notifyChange();
+  }
+
+  /** @param {MatrixEvent} event */
   #addMessage(event) {
     const isInOrder = event.origin_server_ts > (this.#messages.at(-1)?.origin_server_ts ?? 0);
     if (!isInOrder || this.#listTask.isRunning) this.markStale();
@@ -160,7 +190,8 @@ export class UnreadTracker {
   #dropMessages(readIndex) {
     this.#readIndex = readIndex;
     this.#messages = this.#messages.filter((event) => getArrivalIndex(event) > readIndex);
-    this.#seenIds = new Set(this.#messages.map((event) => event.event_id).filter((id) => this.#seenIds.has(id)));
+    for (const [eventId, event] of this.#seenEventsById)
+      if (getArrivalIndex(event) <= readIndex) this.#seenEventsById.delete(eventId);
   }
 
   async #loadMessages() {
@@ -176,6 +207,16 @@ export class UnreadTracker {
     this.#hasAllMessages = isComplete && messages.length >= this.count;
     this.#dropMessages(this.#readIndex);
   }
+}
+
+/** @param {MatrixEvent} event */
+function isReadable({ decryptionState = "decrypted" }) {
+  return decryptionState === "decrypted";
+}
+
+/** @param {MatrixEvent[]} events */
+function countOriginals(events) {
+  return events.filter((event) => !isEdit(event)).length;
 }
 
 /**

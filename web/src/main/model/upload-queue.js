@@ -5,7 +5,7 @@ import { ENCRYPTION_TYPE } from "./events.js";
 import { deleteFile, loadFile, saveFile } from "./file-storage.js";
 import { Room } from "./room.js";
 import { listValues, readValue, session, writeValue } from "./storage.js";
-import { Upload } from "./uploads.js";
+import { serializeRefusal, Upload } from "./uploads.js";
 
 /** An upload delays its room's later messages for at most this long, so that a large file cannot block a text. */
 const ORDER_TIMEOUT_MILLIS = 15_000;
@@ -126,6 +126,12 @@ export class Uploads {
       // Without its file, a refused upload stays refused after a reload.
       if (session) void deleteFile(upload.id);
       notifyChange();
+      const record = readValue("upload", upload.id);
+      try {
+        if (record) writeValue("upload", upload.id, { ...record, refusal: serializeRefusal(error) });
+      } catch {
+        // The storage quota is exceeded. After a reload, the page reports the file as lost.
+      }
     }
   }
 }

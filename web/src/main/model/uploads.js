@@ -2,7 +2,7 @@
 import { ApiError, callApi, encodePath, sleepMillis } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { encryptFile } from "./encrypted-files.js";
-import { shrinkPhoto } from "./photos.js";
+import { PhotoFormatError, shrinkPhoto } from "./photos.js";
 import { session } from "./storage.js";
 import { RETRY_MILLIS } from "./task.js";
 
@@ -25,7 +25,24 @@ export class FileSizeError extends Error {
  * @property {string} roomId
  * @property {string} name
  * @property {number} [voiceMillis] the duration, if the file is a voice note
+ * @property {ReturnType<typeof serializeRefusal>} [refusal]
  */
+
+/**
+ * Returns the stored form of an error that another attempt with the same file would repeat.
+ * @param {unknown} error
+ */
+export function serializeRefusal(error) {
+  if (error instanceof FileSizeError) return { maxBytes: error.maxBytes };
+  if (error instanceof ApiError && !error.isTemporary()) return { status: error.status, body: error.body };
+  return error instanceof PhotoFormatError ? { photoError: error.message } : undefined;
+}
+
+/** @param {NonNullable<UploadRecord["refusal"]>} refusal */
+function parseRefusal({ maxBytes, status, body, photoError }) {
+  if (maxBytes !== undefined) return new FileSizeError(maxBytes);
+  return body ? new ApiError(status, body) : new PhotoFormatError(photoError);
+}
 
 /** A file on its way to the server, until its message enters the outbox. */
 export class Upload {
@@ -40,11 +57,12 @@ export class Upload {
   error = null;
 
   /** @param {UploadRecord} record */
-  constructor({ id, roomId, name, voiceMillis }) {
+  constructor({ id, roomId, name, voiceMillis, refusal }) {
     this.id = id;
     this.roomId = roomId;
     this.name = name;
     this.voiceMillis = voiceMillis;
+    if (refusal) this.error = parseRefusal(refusal);
   }
 
   /**

@@ -58,6 +58,7 @@ export const ENGLISH = {
   searchAll: "Search messages and people",
   searchWords: "Words or a name",
   noSearchResults: "No message or person was found.",
+  searchOmitsEncrypted: "Encrypted chats are not searched, because your server cannot read them.",
   morePeopleMatch: "More people match. Type more of the name.",
   showContext: "Show nearby messages",
   formerRoom: "A room that you left",
@@ -98,10 +99,13 @@ export const ENGLISH = {
   sending: "Sending…",
   notConfirmed: "Not confirmed yet, retrying",
   notSent: "Not sent",
+  messageWaiting: "Message waiting",
   edit: "Edit",
   discard: "Discard",
   remove: "Remove",
   confirmRemove: "Remove this message by {user} from {room}? People who are no longer in the room may keep their copy.",
+  confirmRemoveEdit:
+    "Undo this edit by {user} in {room}? The message stays, with its other text. To remove all of it, remove the message itself.",
   heldByAll: "Saved; held by all {count} servers",
   heldBySome: "Saved; held by {holders} of {count} servers",
   heldByAtLeast: "Saved; held by at least {holders} of {count} servers",
@@ -121,6 +125,7 @@ export const ENGLISH = {
   pollUnsupported: "This is a poll. This page cannot vote or show the votes.",
   pollEnded: "Asked to end the poll",
   messageRemoved: "Message removed",
+  originalRemoved: "The message that you edited was removed, so nobody would see this text.",
   messageUnsupported: "This page cannot show this message",
   reply: "Reply",
   replying: "Replying to",
@@ -325,14 +330,16 @@ export const ENGLISH = {
   fileNotEncrypted: "This file was uploaded before the room was encrypted. Attach it again.",
   noRecipientKeys:
     "Nobody else can decrypt this yet. The other person must open Weft, and their keys must reach your server. This page then sends it, if it is open.",
+  recipientsLackKeys: "Cannot be read by {users}: no encryption keys when it was sent",
   keysUnreachable:
     "The server of {user} is unreachable, and your server has none of their keys. Try again when the link is back.",
   encryptionFailed:
     "Encryption does not work in this browser at the moment. Free some storage, leave private mode, or update the browser.",
+  libraryMissing: "Your server lacks the encryption library. Tell its operator. The page keeps trying.",
   keysLost: "This browser has deleted your encryption keys. Log in again; your unsent messages are kept.",
   confirmKeyDeletion: "Log out and delete your encryption keys?",
   logoutDeletesKeys:
-    "You cannot read your encrypted messages after the next login, unless you first export a file under “Encryption keys”.",
+    "You cannot read your encrypted messages after the next login, unless you first export a file under “Encryption keys”. That file does not cover messages that have yet to arrive, such as from beyond a split.",
   encryptionKeys: "Encryption keys",
   keysAreHere:
     "The keys of your encrypted messages are only in this browser. Export them to read the messages up to now after a logout or on another device.",

@@ -1,11 +1,11 @@
 /** @import { TextKey } from "./translate.js" */
 
 import { ApiError } from "../model/api.js";
+import { ENCRYPTION_FAILED_CODE, LIBRARY_MISSING_CODE } from "../model/crypto-library.js";
 import { LostFileError } from "../model/file-storage.js";
 import { InputError } from "../model/input-error.js";
 import { NO_RECIPIENT_CODE } from "../model/key-exchange.js";
-import { ENCRYPTION_FAILED_CODE } from "../model/key-store.js";
-import { UNENCRYPTED_FILE_CODE } from "../model/outbox.js";
+import { REDACTED_ORIGINAL_CODE, UNENCRYPTED_FILE_CODE } from "../model/outbox.js";
 import { PhotoFormatError } from "../model/photos.js";
 import { getText } from "./translate.js";
 
@@ -17,7 +17,9 @@ const KEYS_BY_ERROR_CODE = {
   M_USER_IN_USE: "userNameInUse",
   M_WEAK_PASSWORD: "passwordTooShort",
   [ENCRYPTION_FAILED_CODE]: "encryptionFailed",
+  [LIBRARY_MISSING_CODE]: "libraryMissing",
   [NO_RECIPIENT_CODE]: "noRecipientKeys",
+  [REDACTED_ORIGINAL_CODE]: "originalRemoved",
   [UNENCRYPTED_FILE_CODE]: "fileNotEncrypted",
 };
 

@@ -63,6 +63,8 @@ export const FRENCH = {
   searchAll: "Chercher des messages et des personnes",
   searchWords: "Des mots ou un nom",
   noSearchResults: "Aucun message ni aucune personne ne correspond.",
+  searchOmitsEncrypted:
+    "Les discussions chiffrées sont exclues de la recherche, car votre serveur ne peut pas les lire.",
   morePeopleMatch: "D’autres personnes correspondent. Précisez le nom.",
   showContext: "Afficher les messages voisins",
   formerRoom: "Un salon que vous avez quitté",
@@ -105,11 +107,14 @@ export const FRENCH = {
   sending: "Envoi…",
   notConfirmed: "Pas encore confirmé, nouvel essai en cours",
   notSent: "Non envoyé",
+  messageWaiting: "Message en attente",
   edit: "Modifier",
   discard: "Abandonner",
   remove: "Supprimer",
   confirmRemove:
     "Supprimer ce message de {user} dans {room} ? Les personnes qui ne sont plus dans le salon peuvent en garder une copie.",
+  confirmRemoveEdit:
+    "Annuler cette modification de {user} dans {room} ? Le message reste, avec son autre texte. Pour tout supprimer, supprimez le message lui-même.",
   heldByAll: "Enregistré ; présent sur les {count} serveurs",
   heldBySome: "Enregistré ; présent sur {holders} des {count} serveurs",
   heldByAtLeast: "Enregistré ; présent sur au moins {holders} des {count} serveurs",
@@ -130,6 +135,7 @@ export const FRENCH = {
   pollUnsupported: "Ceci est un sondage. Cette page ne permet ni de voter ni de voir les votes.",
   pollEnded: "A demandé la fin du sondage",
   messageRemoved: "Message supprimé",
+  originalRemoved: "Le message que vous avez modifié a été supprimé : personne ne verrait ce texte.",
   messageUnsupported: "Cette page ne peut pas afficher ce message",
   reply: "Répondre",
   replying: "Réponse à",
@@ -347,15 +353,18 @@ export const FRENCH = {
   fileNotEncrypted: "Ce fichier a été téléversé avant le chiffrement du salon. Joignez-le de nouveau.",
   noRecipientKeys:
     "Personne d’autre ne peut encore le déchiffrer. L’autre personne doit ouvrir Weft, et ses clés doivent parvenir à votre serveur. Cette page l’enverra alors, si elle est ouverte.",
+  recipientsLackKeys: "Illisible pour {users} : aucune clé de chiffrement lors de l’envoi",
   keysUnreachable:
     "Le serveur de {user} est injoignable, et le vôtre n’a aucune de ses clés. Réessayez au retour de la liaison.",
   encryptionFailed:
     "Le chiffrement ne fonctionne pas dans ce navigateur pour le moment. Libérez de l’espace, quittez la navigation privée ou mettez le navigateur à jour.",
+  libraryMissing:
+    "Votre serveur n’a pas la bibliothèque de chiffrement. Prévenez son opérateur. La page continue d’essayer.",
   keysLost:
     "Ce navigateur a supprimé vos clés de chiffrement. Reconnectez-vous ; vos messages non envoyés sont conservés.",
   confirmKeyDeletion: "Se déconnecter et supprimer vos clés de chiffrement ?",
   logoutDeletesKeys:
-    "Vous ne pourrez plus lire vos messages chiffrés à la prochaine connexion, sauf si vous exportez d’abord un fichier sous « Clés de chiffrement ».",
+    "Vous ne pourrez plus lire vos messages chiffrés à la prochaine connexion, sauf si vous exportez d’abord un fichier sous « Clés de chiffrement ». Ce fichier ne couvre pas les messages qui ne sont pas encore arrivés, par exemple d’un serveur injoignable.",
   encryptionKeys: "Clés de chiffrement",
   keysAreHere:
     "Les clés de vos messages chiffrés ne sont que dans ce navigateur. Exportez-les pour lire les messages reçus jusqu’ici après une déconnexion ou sur un autre appareil.",

@@ -65,10 +65,11 @@ function confirmLogout() {
   const hasDraft = listValues("draft").length > 0 || [...store.rooms.values()].some((room) => room.draftText);
   const hasUnsentMessage = store.uploads.items.length > 0 || store.outbox.messages.some(({ eventId }) => !eventId);
   const losesText = hasDraft || hasUnsentMessage || store.recording;
-  if (!losesText && !hasAnyKeyStore()) return logOut();
+  const losesKeys = hasAnyKeyStore() && (store.hasEncryptedRoom() || !store.hasSynced);
+  if (!losesText && !losesKeys) return logOut();
   return showConfirmation({
     question: getText(losesText ? "confirmLogout" : "confirmKeyDeletion"),
-    warning: hasAnyKeyStore() ? getText("logoutDeletesKeys") : undefined,
+    warning: losesKeys ? getText("logoutDeletesKeys") : undefined,
     label: "logOut",
     action: logOut,
   });

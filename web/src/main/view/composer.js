@@ -25,7 +25,7 @@ export function Composer({ room }) {
     store.outbox.addMessage(room.id, room.draftText, { relation: room.draftRelation });
     room.setDraft("");
     cancelRelation(room);
-    store.handleOwnMessage(room);
+    room.timeline.jumpToEvent("");
   };
   /** @param {KeyboardEvent} event */
   const handleKey = (event) => {
@@ -76,7 +76,7 @@ function renderRelation(room, { eventId, edit }) {
       "div",
       null,
       h("strong", null, getText(edit ? "editing" : "replying")),
-      h(Quotation, { target, displayName, showTarget: () => store.selectEvent(room, eventId) }),
+      h(Quotation, { room, target, displayName }),
     ),
     h(SymbolButton, { label: "cancel", symbol: "×", action: () => cancelRelation(room) }),
   );

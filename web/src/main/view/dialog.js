@@ -51,6 +51,10 @@ export function showConfirmation({ question, label, action, warning, asksReason 
   });
 }
 
+export function hasOpenDialog() {
+  return openDialog !== undefined;
+}
+
 export function renderOpenDialog() {
   return openDialog && h(DialogView, { key: openDialog, dialog: openDialog });
 }

@@ -1,9 +1,11 @@
 /** @import { Room } from "../model/room.js" */
+import { notifyChange } from "../model/changes.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
 import { Button } from "./controls.js";
 import { renderMessage } from "./message.js";
-import { h } from "./preact.js";
+import { h, useLayoutEffect, useRef } from "./preact.js";
+import { listVisibleRows } from "./scroller.js";
 
 /** @param {{room: Room}} props */
 export function LatePanel({ room }) {
@@ -12,9 +14,13 @@ export function LatePanel({ room }) {
   const nextToken = page?.nextToken;
   const hasFailed = store.sync.failure || late.listTask.error;
   const hintKey = page?.events.length === 0 ? "nothingLate" : "latestFirst";
+  const element = useRef(/** @type {HTMLElement | null} */ (null));
+  useLayoutEffect(() => {
+    late.visibleIds = element.current ? listVisibleRows(element.current).map((row) => row.eventId) : [];
+  });
   return h(
     "section",
-    { key: pageTokens.length, class: "scrolling" },
+    { key: pageTokens.length, ref: element, class: "scrolling", onScroll: notifyChange },
     h("h3", null, getText("lateHeading")),
     hasFailed
       ? h("p", { class: "note warning" }, getText("listMayBeIncomplete"))

@@ -26,7 +26,7 @@ function LocationForm({ room, closeDialog }) {
   const sendLocation = ({ description }) => {
     const content = createLocationContent(text, description, accuracyMeters);
     store.outbox.addMessage(room.id, content.body, { attachment: content });
-    store.handleOwnMessage(room);
+    room.timeline.jumpToEvent("");
     closeDialog();
   };
   /** @param {{currentTarget: HTMLInputElement}} event */

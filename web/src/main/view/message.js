@@ -7,7 +7,7 @@ import { redactEvent } from "../model/actions.js";
 import { ApiError } from "../model/api.js";
 import { findFileSource } from "../model/downloads.js";
 import { isEditable, startEdit, startReply } from "../model/draft-relation.js";
-import { isRedacted } from "../model/events.js";
+import { isRedacted, KEYLESS_USERS_PROPERTY, toText } from "../model/events.js";
 import { getTargetId, isEdit, isValidEdit } from "../model/relations.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
@@ -74,13 +74,13 @@ function Message(props) {
     props;
   const isOwn = event.sender === ownUserId;
   const targetId = getTargetId(event);
-  // The quotation has the latest text, whereas this edit may itself be obsolete, or belong to a removed message.
-  const isQuotedEdit = target ? isValidEdit(event, target) : target === undefined && targetId && isEdit(event);
+  // The quotation has the latest text. This edit may be obsolete, or belong to a removed or invisible message.
+  const isQuotedEdit = isEdit(event) && targetId && (!target || isRedacted(target) || isValidEdit(event, target));
   return h(
     "li",
     { class: isOwn ? "message own" : "message", "data-event-id": event.event_id, "aria-current": props.isMarked },
     !isOwn && h("p", { class: "sender" }, h(UserName, { userId: event.sender, displayName })),
-    targetId && h(Quotation, { target, displayName: targetName, showTarget: () => store.selectEvent(room, targetId) }),
+    targetId && h(Quotation, { room, target, displayName: targetName }),
     isQuotedEdit ? h("p", { class: "detail" }, getText("editedMessage")) : h(MessageBody, { event, fileRequest }),
     reactions &&
       !isRedacted(event) &&
@@ -99,6 +99,7 @@ function Message(props) {
       !isRedacted(event) && [
         props.isUnencrypted && renderLabel("warning", getText("notEncrypted")),
         renderHolders(event, props),
+        isOwn && renderKeylessUsers(event),
         props.readerCount ? renderReaderButton(room, event, props.readerCount) : null,
         h(
           "div",
@@ -145,20 +146,16 @@ export function renderOutgoingMessage(room, message) {
   const removeMessage = () => store.outbox.removeMessage(message);
   const editMessage = () => {
     const previousDraft = room.getUnsentText();
-    if (relation?.edit) room.setDraft(text, { ...relation, edit: { ...relation.edit, previousDraft } });
-    else room.setDraft([text, previousDraft].filter(Boolean).join("\n"), relation ?? null);
+    if (relation?.edit && !(target && isRedacted(target)))
+      room.setDraft(text, { ...relation, edit: { ...relation.edit, previousDraft } });
+    else room.setDraft([text, previousDraft].filter(Boolean).join("\n"), relation?.reply ? relation : null);
     removeMessage();
   };
   const isFinal = isRefused || isHidden;
   return h(
     "li",
     { key: transactionId, class: "message own" },
-    target &&
-      h(Quotation, {
-        target,
-        displayName: room.getDisplayName(target.sender),
-        showTarget: () => store.selectEvent(room, target.event_id),
-      }),
+    target && h(Quotation, { room, target, displayName: room.getDisplayName(target.sender) }),
     h(LinkedText, { text }),
     relation?.edit && h("p", { class: "edited detail" }, getText("edited")),
     failure && failure.status !== 0 && h(ErrorText, { error: new ApiError(failure.status, failure.body) }),
@@ -201,6 +198,12 @@ function renderHolders(event, { holderCount, isLowerBound, serverCount: count = 
   );
 }
 
+/** @param {MatrixEvent} event */
+function renderKeylessUsers({ content }) {
+  const users = [content[KEYLESS_USERS_PROPERTY]].flat().map(toText).join(getText("listSeparator"));
+  return users && renderLabel("error", getText("recipientsLackKeys", { users }));
+}
+
 /**
  * @param {"warning" | "error"} severity
  * @param {string} text
@@ -215,7 +218,10 @@ function renderLabel(severity, text) {
  */
 function confirmRedaction(room, event) {
   showConfirmation({
-    question: getText("confirmRemove", { user: event.sender, room: getRoomTitle(room) }),
+    question: getText(isEdit(event) ? "confirmRemoveEdit" : "confirmRemove", {
+      user: event.sender,
+      room: getRoomTitle(room),
+    }),
     label: "remove",
     action: () => redactEvent(room, event.event_id),
   });

@@ -2,7 +2,6 @@
 /** @import { TextKey } from "../text/translate.js" */
 
 import { hidesEarlierMessages, inviteUser, leaveRoom, resolveUserId } from "../model/actions.js";
-import { openDirectRoom } from "../model/direct-rooms.js";
 import { getServerName, POWER_TYPE } from "../model/events.js";
 import { createNameFilter } from "../model/folding.js";
 import { ownUserId } from "../model/storage.js";
@@ -13,7 +12,7 @@ import { showConfirmation } from "./dialog.js";
 import { renderServerActions, renderUserActions } from "./moderation.js";
 import { INVITE_LABELS } from "./network.js";
 import { h, useState } from "./preact.js";
-import { UserField } from "./room-forms.js";
+import { DirectMessageButton, UserField } from "./room-forms.js";
 import { getRoomTitle } from "./room-list.js";
 import { UpgradeButton } from "./upgrade.js";
 
@@ -40,11 +39,21 @@ export function PeoplePanel({ room }) {
       ...state.listSealTargets("user"),
       ...state.listPromotedUserIds(),
     ]),
-  ];
+  ].sort();
+  // Former members come last, and only for those who can ban or seal them.
+  if (state.hasPower(ownUserId, "ban")) {
+    const listedIds = new Set(userIds);
+    userIds.push(
+      ...state
+        .listFormerMemberIds()
+        .filter((userId) => !listedIds.has(userId))
+        .sort(),
+    );
+  }
   const serverNames = [...new Set([...userIds.map(getServerName), ...state.listSealTargets("server")])];
   const matchesName = createNameFilter(searchText);
   const matchingIds = userIds.filter((userId) => matchesName(`${userId} ${state.getDisplayName(userId)}`));
-  const matchingServers = serverNames.filter(matchesName);
+  const matchingServers = serverNames.filter(matchesName).sort();
   /** @param {{currentTarget: HTMLInputElement}} event */
   const handleSearch = ({ currentTarget }) => setSearchText(currentTarget.value);
   return h(
@@ -78,7 +87,7 @@ function renderList(id, titleKey, names, renderRow) {
   const parameters = { title: getText(titleKey), shown: MAX_ROWS, count: names.length };
   return [
     h("h3", null, getText(names.length > MAX_ROWS ? "partialListHeading" : "listHeading", parameters)),
-    h("ul", { id, class: "rows" }, names.sort().slice(0, MAX_ROWS).map(renderRow)),
+    h("ul", { id, class: "rows" }, names.slice(0, MAX_ROWS).map(renderRow)),
   ];
 }
 
@@ -111,7 +120,7 @@ function renderPerson(room, userId) {
       { class: "actions" },
       userId !== ownUserId &&
         membership === "join" &&
-        h(Button, { label: "messageDirectly", action: () => openDirectRoom(userId) }),
+        h(DirectMessageButton, { userId, prefersEncryption: room.isEncrypted() }),
       renderUserActions(room, userId),
     ),
   );

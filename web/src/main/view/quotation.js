@@ -11,15 +11,17 @@ import { h } from "./preact.js";
  * @param {string} targetId
  */
 export function findPlainTarget(room, targetId) {
-  return store.decryption.getPlainEvent(room.id, room.targets.findTarget(targetId));
+  const target = room.targets.findTarget(targetId);
+  return store.decryption.getPlainEvent(target?.room_id ?? room.id, target);
 }
 
 /**
  * The message that a reply or an edit refers to.
- * @param {{target: MatrixEvent | null | undefined, displayName: string, showTarget: () => void}} props
+ * @param {{room: Room, target: MatrixEvent | null | undefined, displayName: string}} props
  */
-export function Quotation({ target, displayName, showTarget }) {
+export function Quotation({ room, target, displayName }) {
   if (!target) return h("p", { class: "quotation detail" }, getText(target === null ? "targetUnavailable" : "loading"));
+  const showTarget = () => store.selectEvent(store.rooms.get(target.room_id ?? "") ?? room, target.event_id);
   return h(
     "button",
     { type: "button", class: "quotation", onClick: showTarget },

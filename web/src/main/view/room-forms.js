@@ -7,6 +7,7 @@ import { createNameFilter } from "../model/folding.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
 import { Button, Field, Form } from "./controls.js";
+import { showDialog } from "./dialog.js";
 import { Fragment, h, useState } from "./preact.js";
 import { renderJoinState } from "./room-list.js";
 
@@ -30,14 +31,37 @@ export function DirectMessageForm() {
       action: async ({ user, encrypted }) => openDirectRoom(await resolveUserId(user), Boolean(encrypted)),
     },
     h(UserField, { label: "person" }),
+    h(EncryptionField, { hintId: "encryption-hint", isPreset: false }),
+  );
+}
+
+/** @param {{userId: string, prefersEncryption: boolean}} props */
+export function DirectMessageButton({ userId, prefersEncryption }) {
+  /** @param {() => void} closeDialog */
+  const renderContent = (closeDialog) =>
+    h(
+      Form,
+      { label: "startChat", action: ({ encrypted }) => openDirectRoom(userId, Boolean(encrypted)).then(closeDialog) },
+      h("h3", { id: "question" }, h("bdi", null, userId)),
+      h(EncryptionField, { hintId: "dialog-encryption-hint", isPreset: prefersEncryption }),
+    );
+  return h(Button, { label: "messageDirectly", action: () => showDialog({ closeLabel: "cancel", renderContent }) });
+}
+
+/**
+ * A checkbox named "encrypted".
+ * @param {{hintId: string, isPreset: boolean}} props
+ */
+function EncryptionField({ hintId, isPreset }) {
+  return [
     h(
       "label",
       { class: "checkbox" },
-      h("input", { type: "checkbox", name: "encrypted", "aria-describedby": "encryption-hint" }),
+      h("input", { type: "checkbox", name: "encrypted", defaultChecked: isPreset, "aria-describedby": hintId }),
       getText("encryptChat"),
     ),
-    h("p", { id: "encryption-hint", class: "detail" }, getText("encryptChatHint")),
-  );
+    h("p", { id: hintId, class: "detail" }, getText("encryptChatHint")),
+  ];
 }
 
 /**

@@ -4,6 +4,7 @@ import { leaveRoom, startJoin } from "../model/actions.js";
 import { acceptInvite } from "../model/direct-rooms.js";
 import { toText } from "../model/events.js";
 import { store } from "../model/store.js";
+import { getSuccessorId } from "../model/upgrades.js";
 import { formatDuration, formatNumber, getText } from "../text/translate.js";
 import { Button, ErrorText } from "./controls.js";
 import { h } from "./preact.js";
@@ -35,12 +36,13 @@ export function RoomList() {
 /** @param {{room: Room, title: string}} entry */
 function renderRoom({ room, title }) {
   const isOpen = room === store.getOpenRoom();
+  const messages = store.outbox.messages.filter((message) => message.roomId === room.id);
   const hasRefusal =
-    store.outbox.messages.some((message) => message.roomId === room.id && message.isRefused) ||
-    store.uploads.listUploads(room.id).some((upload) => upload.error);
+    messages.some((message) => message.isRefused) || store.uploads.listUploads(room.id).some((upload) => upload.error);
+  const isWaiting = messages.some((message) => message.failure && !message.isRefused);
   const isEarlierChat =
     store.directChats.listRooms(room)[0] !== room || store.upgrades.findSuccessor(room) !== undefined;
-  if (isEarlierChat && !isOpen && !hasRefusal && !room.hasDraft() && room.unread.count === 0) return null;
+  if (isEarlierChat && !isOpen && !hasRefusal && !isWaiting && !room.hasDraft() && room.unread.count === 0) return null;
   return h(
     "li",
     { key: room.id },
@@ -48,8 +50,9 @@ function renderRoom({ room, title }) {
       "button",
       { type: "button", class: "room", "aria-current": isOpen, onClick: () => store.selectRoom(room.id) },
       h(RoomHeading, { room, title }),
-      isEarlierChat && h("span", { class: "label" }, getText("earlierChat")),
+      (isEarlierChat || getSuccessorId(room)) && h("span", { class: "label" }, getText("earlierChat")),
       hasRefusal && h("span", { class: "label error" }, getText("notSent")),
+      isWaiting && h("span", { class: "label warning" }, getText("messageWaiting")),
       room.section === "leave"
         ? h("span", { class: "label warning" }, getText("notMember"))
         : room.unread.count > 0 && h("span", { class: "count" }, formatNumber(room.unread.count)),
@@ -65,6 +68,7 @@ function renderInvite({ room, title }) {
     { key: room.id, class: "card warning" },
     h("bdi", null, title),
     h("p", { class: "detail" }, getText("inviteFrom", { user: toText(room.getOwnMemberEvent()?.sender) })),
+    h("p", { class: "detail" }, getText(room.isEncrypted() ? "roomEncrypted" : "notEncrypted")),
     join && renderJoinState(join),
     !join && h(Button, { label: "accept", class: "primary", action: () => acceptInvite(room) }),
     !join && h(Button, { label: "decline", action: () => leaveRoom(room) }),

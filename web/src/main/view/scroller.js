@@ -36,7 +36,7 @@ export class Scroller extends Component {
   componentDidUpdate() {
     this.#applyAnchor();
     const { timeline } = this.props;
-    const visibleIds = this.#listVisibleRows().map((row) => row.eventId);
+    const visibleIds = listVisibleRows(this.#getElement()).map((row) => row.eventId);
     if (visibleIds[0] !== timeline.visibleIds[0]) notifyChange();
     timeline.visibleIds = visibleIds;
   }
@@ -57,7 +57,8 @@ export class Scroller extends Component {
     const isAtEnd = scrollHeight - clientHeight - scrollTop <= END_TOLERANCE_PIXELS && !timeline.edges.f;
     timeline.anchor = isAtEnd
       ? null
-      : (this.#listVisibleRows()[0] ?? this.#measureRows().at(-1) ?? { eventId: "", offsetPixels: 0 });
+      : (listVisibleRows(this.#getElement())[0] ??
+        measureRows(this.#getElement()).at(-1) ?? { eventId: "", offsetPixels: 0 });
   }
 
   #applyAnchor() {
@@ -65,7 +66,7 @@ export class Scroller extends Component {
     const { anchor } = timeline;
     const element = this.#getElement();
     const getEndDistance = () => element.scrollHeight - element.clientHeight - element.scrollTop;
-    const row = anchor && this.#measureRows().find(({ eventId }) => eventId === anchor.eventId);
+    const row = anchor && measureRows(element).find(({ eventId }) => eventId === anchor.eventId);
     const distance = anchor ? (row ?? anchor).offsetPixels - anchor.offsetPixels : getEndDistance();
     // An assignment stops a momentum scroll, even if it changes nothing.
     if (Math.abs(distance) >= 1) element.scrollTop += distance;
@@ -77,25 +78,25 @@ export class Scroller extends Component {
     this.#knownScrollTop = element.scrollTop;
   }
 
-  #listVisibleRows() {
-    const { clientHeight } = this.#getElement();
-    return this.#measureRows().filter(({ offsetPixels, height }) => {
-      const visibleHeight = Math.min(clientHeight, offsetPixels + height) - Math.max(0, offsetPixels);
-      return visibleHeight >= Math.min(height - 1, MIN_VISIBLE_PIXELS);
-    });
-  }
-
-  #measureRows() {
-    const element = this.#getElement();
-    const viewportTop = element.getBoundingClientRect().top;
-    return [...element.querySelectorAll("[data-event-id]")].map((row) => {
-      const { top, height } = row.getBoundingClientRect();
-      return { eventId: row.getAttribute("data-event-id") ?? "", offsetPixels: top - viewportTop, height };
-    });
-  }
-
   /** @returns {HTMLElement} */
   #getElement() {
     return this.#reference.current;
   }
+}
+
+/** @param {HTMLElement} element a scrolling element whose rows have the attribute `data-event-id` */
+export function listVisibleRows(element) {
+  return measureRows(element).filter(({ offsetPixels, height }) => {
+    const visibleHeight = Math.min(element.clientHeight, offsetPixels + height) - Math.max(0, offsetPixels);
+    return visibleHeight >= Math.min(height - 1, MIN_VISIBLE_PIXELS);
+  });
+}
+
+/** @param {HTMLElement} element */
+function measureRows(element) {
+  const viewportTop = element.getBoundingClientRect().top;
+  return [...element.querySelectorAll("[data-event-id]")].map((row) => {
+    const { top, height } = row.getBoundingClientRect();
+    return { eventId: row.getAttribute("data-event-id") ?? "", offsetPixels: top - viewportTop, height };
+  });
 }

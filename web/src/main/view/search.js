@@ -1,5 +1,5 @@
 /** @import { SearchResult } from "../model/search.js" */
-import { openDirectRoom } from "../model/direct-rooms.js";
+import { notifyChange } from "../model/changes.js";
 import { Search } from "../model/search.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
@@ -7,6 +7,7 @@ import { formatTime, getText } from "../text/translate.js";
 import { Button, Field, Form, UserName } from "./controls.js";
 import { MessageBody } from "./message-body.js";
 import { h } from "./preact.js";
+import { DirectMessageButton } from "./room-forms.js";
 import { getRoomTitle } from "./room-list.js";
 
 export function SearchPanel() {
@@ -25,6 +26,7 @@ export function SearchPanel() {
 /** @param {Record<string, string>} fields */
 async function startSearch({ term }) {
   store.search = undefined;
+  notifyChange();
   const search = new Search(term);
   await Promise.all([search.loadPeople(), search.loadPage()]);
   store.search = search;
@@ -38,6 +40,7 @@ function renderSearch(search) {
     search.hasMorePeople && h("p", { class: "detail" }, getText("morePeopleMatch")),
     results.map((result) => renderResult(search, result)),
     people.length + results.length === 0 && h("p", { class: "detail", role: "status" }, getText("noSearchResults")),
+    store.hasEncryptedRoom() && h("p", { class: "note" }, getText("searchOmitsEncrypted")),
     search.nextToken && h(Button, { label: "searchMore", action: () => search.loadPage() }),
   ];
 }
@@ -48,7 +51,7 @@ function renderPerson({ user_id: userId, display_name: displayName = "" }) {
     "li",
     { key: userId },
     h("div", null, h(UserName, { userId, displayName })),
-    userId !== ownUserId && h(Button, { label: "messageDirectly", action: () => openDirectRoom(userId) }),
+    userId !== ownUserId && h(DirectMessageButton, { userId, prefersEncryption: false }),
   );
 }
 

@@ -52,7 +52,7 @@ function renderRows(room, event) {
     };
   const row = renderMessage(room, event, {
     arrivalTime: room.late.arrivalTimesById.get(event.event_id),
-    readerCount: room.readers.countsByEventId.get(event.event_id),
+    readerCount: room.readers.getCount(event),
     ...delivery,
   });
   if (event.event_id !== room.unread.dividerId) return [row];
@@ -106,11 +106,11 @@ function renderCues({ timeline, unread, section }) {
     );
   const unreadText = getText("unreadMessages", { count });
   return [
-    isAbove &&
+    (isAbove || (target && unread.isBlocked)) &&
       h(
         "div",
         { id: "cue-above", class: "cue" },
-        renderJump(target.event_id, `↑ ${unreadText}`),
+        isAbove && renderJump(target.event_id, `↑ ${unreadText}`),
         h(Button, { label: "markRead", action: () => unread.markAllRead() }),
       ),
     timeline.anchor &&

@@ -17,7 +17,7 @@ import { getRoomTitle } from "./room-list.js";
  */
 function sendFile(room, file, voiceMillis) {
   store.uploads.addUpload(room.id, file, voiceMillis);
-  store.handleOwnMessage(room);
+  room.timeline.jumpToEvent("");
 }
 
 /** @param {{room: Room}} props */

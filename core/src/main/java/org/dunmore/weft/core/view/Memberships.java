@@ -30,4 +30,15 @@ public final class Memberships {
         }
         return first;
     }
+
+    /**
+     * Returns the position after which messages are unread for the user of {@code firstJoin}, and after which that user's
+     * receipts show them as read: that of the invite that the join accepts, or else the start of the membership.
+     */
+    public static int findUnreadStartPosition(RoomView view, StateEvent firstJoin) {
+        StateEvent replaced = firstJoin.getReplacedEvent();
+        boolean acceptsInvite = replaced != null && replaced.getMembership() == Membership.INVITE;
+        return Math.min(
+                view.getMembershipStartPosition(firstJoin), (acceptsInvite ? replaced : firstJoin).getPosition());
+    }
 }

@@ -6,6 +6,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.server.client.history.HistoryToken;
 import org.dunmore.weft.server.client.render.Aggregations;
 import org.dunmore.weft.server.client.render.JsonOutput;
@@ -48,7 +49,8 @@ public final class TimelineAccess {
                         .max()
                         .orElse(-1);
         StateEvent join = reader.access().findLatestJoin();
-        readPosition = Math.max(readPosition, join == null ? -1 : join.getPosition());
+        readPosition =
+                Math.max(readPosition, join == null ? -1 : Memberships.findUnreadStartPosition(reader.view(), join));
         return HistoryToken.fromLogPosition(findLastOwnMessage(readPosition) + 1)
                 .formatToken(reader);
     }

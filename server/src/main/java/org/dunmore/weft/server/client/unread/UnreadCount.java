@@ -12,6 +12,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.server.client.push.RoomRules;
 import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.render.ReadMarker;
@@ -73,7 +74,7 @@ public final class UnreadCount {
                 .getPushRules(reader.viewer().userId())
                 .selectForRoom(reader.getRoom().getId());
         StateEvent join = requireNonNull(reader.access().findLatestJoin());
-        joinPosition = reader.view().getMembershipStartPosition(join);
+        joinPosition = Memberships.findUnreadStartPosition(reader.view(), join);
         answeredPositions = reader.view().listAnsweredPositions(join);
         sealHash = messages.getSealHash();
         invalidationCount = messages.getInvalidationCount();

@@ -9,6 +9,10 @@ import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Memberships;
+import org.dunmore.weft.core.view.ReadAccess;
+import org.dunmore.weft.core.view.RoomView;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Tells who has read the messages of one room, by the public receipts at the time of its creation. */
@@ -16,12 +20,15 @@ public final class MessageReaders {
     /** {@code count} includes the users whom the other servers of a large room do not name. Neither has the sender. */
     public record Readers(List<String> userIds, long count) {}
 
+    private final RoomView view;
     private final Room room;
+    private final Map<String, ReadAccess> accessByUser = new HashMap<>();
     private final Map<String, List<ReadPrefix>> prefixesByUser = new TreeMap<>();
     private final Map<String, List<ReadPrefix>> prefixesByServer;
 
-    MessageReaders(Room room, Receipts receipts, Map<String, List<ReadPrefix>> prefixesByServer) {
-        this.room = room;
+    MessageReaders(RoomView view, Receipts receipts, Map<String, List<ReadPrefix>> prefixesByServer) {
+        this.view = view;
+        room = view.getRoom();
         this.prefixesByServer = prefixesByServer;
         receipts.listJoinedReaders(room)
                 .forEach(userId -> prefixesByUser.put(
@@ -36,7 +43,8 @@ public final class MessageReaders {
         String sender = event.getSender();
         List<String> userIds = prefixesByUser.entrySet().stream()
                 .filter(entry -> !entry.getKey().equals(sender)
-                        && entry.getValue().stream().anyMatch(coversEvent))
+                        && entry.getValue().stream().anyMatch(coversEvent)
+                        && isAddressee(entry.getKey(), event))
                 .map(Map.Entry::getKey)
                 .toList();
         Map<String, Long> countsByServer = new HashMap<>();
@@ -54,5 +62,14 @@ public final class MessageReaders {
         return new Readers(
                 userIds,
                 countsByServer.values().stream().mapToLong(Long::longValue).sum());
+    }
+
+    /** A receipt covers all earlier events, also those that are hidden from its user or were never unread for them. */
+    private boolean isAddressee(String userId, StoredEvent event) {
+        ReadAccess access = accessByUser.computeIfAbsent(userId, view::getAccess);
+        StateEvent join = access.findLatestJoin();
+        return join != null
+                && event.getPosition() > Memberships.findUnreadStartPosition(view, join)
+                && access.canSee(event.getPosition());
     }
 }

@@ -178,7 +178,7 @@ public final class Receipts {
     }
 
     public MessageReaders loadReaders(Room room) {
-        return new MessageReaders(room, this, importer.loadCounts(room));
+        return new MessageReaders(views.apply(room), this, importer.loadCounts(room));
     }
 
     /** Returns the joined users who have a receipt of any type. */

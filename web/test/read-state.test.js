@@ -1,0 +1,134 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { clickButton, waitUntil } from "./fixture.js";
+import {
+  attachFile,
+  drawPhoto,
+  findMessage,
+  findRow,
+  pages,
+  readTexts,
+  selectRoom,
+  sendText,
+  waitForBadge,
+  waitForReceiptDelay,
+  waitUntilOnScreen,
+} from "./pages.js";
+
+const LATE_DELAY_MILLIS = 11_000;
+
+/** Scrolls `selector` in steps of half its height, so that each row is on the screen during a render. */
+function scrollThrough(page, selector, direction) {
+  return page.locator(selector).evaluate(async (element, sign) => {
+    for (let previousTop = -1; element.scrollTop !== previousTop; ) {
+      previousTop = element.scrollTop;
+      element.scrollBy({ top: (sign * element.clientHeight) / 2 });
+      for (let index = 0; index < 3; index++) await new Promise(requestAnimationFrame);
+    }
+  }, direction);
+}
+
+function waitForReaderCounts(user, roomId, expectedCounts) {
+  return waitUntil(
+    `the reader counts are ${expectedCounts}`,
+    async () => String(await user.fetchReaderCounts(roomId)) === String(expectedCounts),
+  );
+}
+
+test("a message that arrives behind the photo viewer stays unread", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Viewer", reader);
+  const page = await pages.openRoom(reader, "Viewer");
+  await attachFile(page, "well.jpg", "image/jpeg", await drawPhoto(page, 200, 100));
+  await clickButton(page, "View");
+  await writer.sendText(roomId, "Close the well");
+  await findMessage(page, "Close the well").waitFor();
+  await waitForReceiptDelay(page);
+  assert.deepEqual(await writer.fetchReaderCounts(roomId), [0, 0]);
+  await clickButton(page, "Close");
+  await waitForReaderCounts(writer, roomId, [0, 1]);
+});
+
+for (const visibility of ["invited", "shared"]) {
+  test(`a guest is no reader of a message from before their invite, with ${visibility} history`, async () => {
+    const [writer, guest] = await pages.registerUsers(0, 1);
+    const roomId = await writer.createRoom("Guests");
+    await writer.callApi("PUT", `/rooms/${roomId}/state/m.room.history_visibility`, { history_visibility: visibility });
+    await writer.sendText(roomId, "before");
+    await writer.callApi("POST", `/rooms/${roomId}/invite`, { user_id: guest.id });
+    await guest.waitForInvite(roomId);
+    await guest.callApi("POST", `/join/${roomId}`, {});
+    await writer.waitForMembership(roomId, guest, "join");
+    await writer.sendText(roomId, "after");
+    await pages.openRoom(guest, "Guests");
+    await waitUntil("the receipt has arrived", async () => (await writer.fetchReaderCounts(roomId))[1] === 1);
+    assert.deepEqual(await writer.fetchReaderCounts(roomId), [0, 1]);
+  });
+}
+
+test("messages from before an invite is accepted are unread, and then read", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 1);
+  const { room_id: roomId } = await writer.callApi("POST", "/createRoom", { name: "Early", invite: [reader.id] });
+  await writer.sendNumbered(roomId, "order", 2);
+  await reader.waitForInvite(roomId);
+  await reader.callApi("POST", `/join/${roomId}`, {});
+  const page = await pages.logInUser(reader);
+  await waitForBadge(page, "2");
+  await selectRoom(page, "Early");
+  await waitForReaderCounts(writer, roomId, [1, 1]);
+});
+
+test("messages that are read after an answer count as read", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Answers", reader);
+  await writer.sendNumbered(roomId, "order", 12);
+  const page = await pages.openRoom(reader, "Answers");
+  await page.locator("#cue-above").waitFor();
+  await sendText(page, "received");
+  await findMessage(page, "received").getByText("Remove").waitFor();
+  await scrollThrough(page, "#timeline-scroller", -1);
+  await waitForReaderCounts(writer, roomId, [...Array(12).fill(1), 0]);
+});
+
+test("an edit of a message that was read is read only when it was on the screen", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Edits", reader);
+  const order = await writer.sendText(roomId, "Send 10 crates");
+  const readerPage = await pages.openRoom(reader, "Edits");
+  const page = await pages.openRoom(writer, "Edits");
+  await findRow(page, order).getByText("Read by 1").waitFor();
+  await clickButton(readerPage, "All rooms");
+  await writer.sendEdit(roomId, order, "Send 20 crates");
+  await findRow(page, order).getByText("Send 20 crates").waitFor();
+  assert.equal(await findRow(page, order).getByText("Read by").count(), 0);
+  await readerPage.reload();
+  await selectRoom(readerPage, "Edits");
+  await findRow(page, order).getByText("Read by 1").waitFor();
+});
+
+test("the Late tab opens with the newest arrivals, and reading all its entries clears the count", async (context) => {
+  const [reader, remote] = await pages.registerUsers(0, 1);
+  const roomId = await reader.createRoom("Late", remote);
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await remote.sendNumbered(roomId, "report", 105);
+  await reader.sendNumbered(roomId, "local", 10);
+  await sleep(LATE_DELAY_MILLIS);
+  pages.cluster.runCommand("heal");
+  await waitUntil("all have arrived", async () => (await reader.readBodies(roomId)).length === 115);
+  const page = await pages.openRoom(reader, "Late");
+  await waitUntilOnScreen(page, "local 10.");
+  await clickButton(page.locator("#tabs"), "Late");
+  await page.getByText("report 105.").waitFor();
+  await scrollThrough(page, "#room .scrolling", 1);
+  await waitForBadge(page, "105");
+  await clickButton(page, "Next page");
+  await page.getByText("report 1.", { exact: true }).waitFor();
+  await scrollThrough(page, "#room .scrolling", 1);
+  await waitForBadge(page, "");
+  await clickButton(page, "Chat");
+  await clickButton(page.locator("#tabs"), "Late");
+  await page.locator("#late-list .text").first().waitFor();
+  assert.equal((await readTexts(page, "#late-list"))[0], "report 105.");
+});
