@@ -184,6 +184,18 @@ public final class EventSet {
         return count;
     }
 
+    /** Returns how many events of {@code other} this set lacks. */
+    public int countMissing(EventSet other) {
+        Chains chains = room.getChains();
+        int count = 0;
+        for (int index = 0; index < chains.getBranchCount(); index++) {
+            int heldSequence =
+                    Math.max(getMaxSequence(index), chains.getBranch(index).getFirstSequence() - 1);
+            count += Math.max(0, other.getMaxSequence(index) - heldSequence);
+        }
+        return count;
+    }
+
     private boolean containsHead(Branch branch) {
         return getMaxSequence(branch.index) >= branch.getHeadSequence();
     }

@@ -20,6 +20,7 @@ import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -28,6 +29,7 @@ import org.dunmore.weft.federation.pull.PullTarget;
 import org.dunmore.weft.federation.pull.PullTopic;
 import org.dunmore.weft.federation.pull.Pulls;
 import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.PullStep;
@@ -44,7 +46,7 @@ public final class AdvanceBans implements PullTopic {
     private static final Logger LOG = LoggerFactory.getLogger(AdvanceBans.class);
     private static final int MAX_BAN_COUNT = 256;
 
-    /** A ban takes as many bytes as ten events of a gap, so an answer adds at most 1% to the gap. */
+    /** A ban takes as many bytes as ten events of a gap, so those that a requester may hold add at most 1% to the gap. */
     private static final int PENDING_EVENTS_PER_BAN = 1000;
 
     private static final int POLL_INTERVAL_MILLIS = 250;
@@ -136,7 +138,9 @@ public final class AdvanceBans implements PullTopic {
         }
         return encodeAnswer(
                 isMember ? room.getLength() : 0,
-                streamBans(room, requester, cursor).limit(maxCount).toList());
+                streamBans(room, requester, cursor, maxCount)
+                        .limit(MAX_BAN_COUNT)
+                        .toList());
     }
 
     private byte[] encodeAnswer(int cursor, List<SignedBan> bans) {
@@ -216,20 +220,27 @@ public final class AdvanceBans implements PullTopic {
         schedulePoll(replica, gap);
     }
 
-    /** Streams the advance bans, and then the state's from position {@code cursor} on, newest first. A server without a joined user gets only those of its users. */
-    private Stream<SignedBan> streamBans(Room room, PullTarget requester, int cursor) {
+    /**
+     * Streams the advance bans, and then the state's from position {@code cursor} on, newest first. A server without a joined user
+     * gets only those of its users.
+     *
+     * @param maxUncertainCount the limit on bans that {@code requester} may hold already
+     */
+    private Stream<SignedBan> streamBans(Room room, PullTarget requester, int cursor, int maxUncertainCount) {
+        EventSet heldEvents = findHeldEvents(requester);
         boolean isMember = room.getServers().isJoined(requester.serverName());
         List<Integer> positions = new ArrayList<>();
         room.getCurrentState().forEach(event -> {
             if (event.getMembership() == Membership.BAN
                     && event.getPosition() >= cursor
-                    && (isMember || Identifiers.isUserOfServer(event.getStateKey(), requester.serverName()))) {
+                    && (isMember || Identifiers.isUserOfServer(event.getStateKey(), requester.serverName()))
+                    && (heldEvents == null || !heldEvents.contains(room.getEvent(event.getPosition())))) {
                 positions.add(event.getPosition());
             }
         });
         positions.sort(Comparator.reverseOrder());
         Stream<SignedBan> storedBans = positions.stream()
-                .limit(MAX_BAN_COUNT)
+                .limit(heldEvents == null ? maxUncertainCount : MAX_BAN_COUNT)
                 .flatMap(position -> Stream.ofNullable(findSignedBan(room, room.getEvent(position))));
         Gap gap = isMember ? findGap(room.getId()) : null;
         if (gap == null) {
@@ -239,8 +250,20 @@ public final class AdvanceBans implements PullTopic {
         // The advance bans came from the side of a source.
         Stream<SignedBan> advanceBans = gap.bansByTarget.values().stream();
         return gap.sources.contains(requester)
-                ? Stream.concat(storedBans, advanceBans)
+                ? Stream.concat(storedBans, advanceBans.limit(maxUncertainCount))
                 : Stream.concat(advanceBans, storedBans);
+    }
+
+    /** Returns null unless {@code requester} has subscribed to the room here. */
+    private @Nullable EventSet findHeldEvents(PullTarget requester) {
+        RoomReplica replica = replicator.findReplica(requester.roomId());
+        return replica == null
+                ? null
+                : replica.getLinks().stream()
+                        .filter(link -> link.getPeer().getName().equals(requester.serverName()))
+                        .findAny()
+                        .map(RoomLink::findHeldEvents)
+                        .orElse(null);
     }
 
     private @Nullable SignedBan findSignedBan(Room room, StoredEvent stored) {

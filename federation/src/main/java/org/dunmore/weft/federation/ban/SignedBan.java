@@ -37,13 +37,13 @@ record SignedBan(Event event, byte[] signature) {
         return requireNonNull(event.body().stateKey());
     }
 
-    /** Returns whether {@code room} lacks the ban, and its sender could ban its joined target in the current state. */
+    /** Returns whether {@code room} lacks the ban, and its sender could ban its target in the current state. A target who has left can join again. */
     boolean isApplicable(Room room) {
         RoomState state = room.getCurrentState();
         PowerLevels levels = state.getPowerLevels();
         long level = levels.getUserLevel(event.body().sender());
         return event.roomReference().equals(room.getId().createEventId())
-                && state.getMembership(getTarget()) == Membership.JOIN
+                && state.getMembership(getTarget()) != Membership.BAN
                 && state.getMembership(event.body().sender()) == Membership.JOIN
                 && level >= levels.getBanLevel()
                 && level > levels.getUserLevel(getTarget())

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Identifiers;
@@ -31,7 +32,12 @@ record DeviceRecord(String subject, long version, byte[] signedBytes) {
 
     /** The counter starts at the time, so that a disk that has lost {@code previousVersion} usually exceeds it at once. */
     static DeviceRecord signRecord(
-            NodeContext context, Signatures signatures, String subject, long previousVersion, byte[] body) {
+            NodeContext context,
+            Signatures signatures,
+            String subject,
+            long previousVersion,
+            byte[] body,
+            boolean isListed) {
         long generation = context.identity().certificate().generation();
         long version = 1
                 + context.scheduler().drawRandom(MAX_VERSION_STEP)
@@ -41,6 +47,9 @@ record DeviceRecord(String subject, long version, byte[] signedBytes) {
                                 + Math.clamp(context.scheduler().getWallMillis(), 0, 1L << (COUNTER_BITS - 1)));
         ByteWriter fields = new ByteWriter().writeString(subject).writeVarint(version);
         COMPRESSION.writeBlock(body, 0, body.length, fields);
+        if (!isListed) {
+            fields.writeBoolean(true);
+        }
         return new DeviceRecord(subject, version, signatures.appendSignature(Signatures.Domain.RECORD, fields));
     }
 
@@ -76,11 +85,26 @@ record DeviceRecord(String subject, long version, byte[] signedBytes) {
         return certificate != null && version >>> COUNTER_BITS == certificate.generation();
     }
 
+    /** Returns false if the origin has excluded the record from gossip. A malformed body is not a reason to refuse a record. */
+    boolean isListed() {
+        try {
+            ByteReader reader = openBody();
+            Compression.skipBlock(reader);
+            return reader.getRemaining() == 0 || !reader.readBoolean();
+        } catch (MalformedDataException _) {
+            return true;
+        }
+    }
+
     /** Throws {@code MalformedDataException} if the body does not decompress. */
     byte[] readBody() {
+        return Compression.readBlock(openBody(), MailboxGateway.MAX_BODY_BYTES);
+    }
+
+    private ByteReader openBody() {
         ByteReader reader = Signatures.openFields(signedBytes);
         reader.readSection();
         reader.readVarlong();
-        return Compression.readBlock(reader, MailboxGateway.MAX_BODY_BYTES);
+        return reader;
     }
 }

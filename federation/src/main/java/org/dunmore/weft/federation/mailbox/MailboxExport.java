@@ -15,7 +15,7 @@ import org.dunmore.weft.federation.wire.MailboxMessage.RecordVersion;
 import org.dunmore.weft.federation.wire.Message;
 import org.jspecify.annotations.Nullable;
 
-/** The mailbox's messages for one bundle: all records, and the receipts and batches that its recipient can use or forward. */
+/** The mailbox's messages for one bundle: the records, receipts and batches that its recipient can use or forward. */
 public final class MailboxExport {
     private final MailboxContext context;
     private final RecordResponder responder;
@@ -78,20 +78,27 @@ public final class MailboxExport {
     }
 
     private @Nullable Message readRecords() {
-        List<RecordVersion> page =
-                context
-                        .records()
-                        .listVersions(nextRecordId, IdRange.ALL.getEndId(), MailboxMessage.MAX_ELEMENT_COUNT)
-                        .stream()
-                        .map(entry -> new RecordVersion(entry.recordId(), 0))
-                        .toList();
+        List<RecordVersion> page = context
+                .records()
+                .listAllVersions(nextRecordId, IdRange.ALL.getEndId(), MailboxMessage.MAX_ELEMENT_COUNT)
+                .stream()
+                .map(entry -> new RecordVersion(entry.recordId(), 0))
+                .toList();
         if (page.isEmpty()) {
             nextRecordId = IdRange.ALL.getEndId();
             return null;
         }
         MailboxMessage.RecordList list = responder.listRecords(0, page);
         nextRecordId = page.get(list.answeredCount() - 1).recordId() + 1;
-        return new Message.Mailbox(list);
+        List<byte[]> records = list.records().stream()
+                .filter(bytes -> isForRecipient(DeviceRecord.parseRecord(bytes)))
+                .toList();
+        return new Message.Mailbox(new MailboxMessage.RecordList(0, list.answeredCount(), records));
+    }
+
+    private boolean isForRecipient(DeviceRecord record) {
+        return record.isListed()
+                || context.getHandler().listRoomServers(record.getOwner()).contains(recipient);
     }
 
     /** Returns whether the recipient is {@code target}, is at its site, or shares an encrypted room with both ends. */

@@ -8,6 +8,9 @@ public interface MailboxHandler {
     /** Returns the local users who may have keys. */
     Collection<String> listLocalUsers();
 
+    /** Returns whether every server may learn the IDs of the local users. */
+    boolean publishesUsers();
+
     /** Returns the current body of a local user's record, which is empty if the user has no keys. */
     byte[] createRecordBody(String userId);
 

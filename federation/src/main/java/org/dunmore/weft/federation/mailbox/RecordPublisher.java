@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -137,7 +138,15 @@ final class RecordPublisher {
         return record == null
                 ? body.length == 0
                 : record.hasGeneration(context.node().identity().certificate())
+                        && record.isListed() == isListed(record.getOwner())
                         && Arrays.equals(record.readBody(), body);
+    }
+
+    /** A user who was listed stays so, because every server would keep the last listed keys. */
+    private boolean isListed(String owner) {
+        return !Identifiers.isUserId(owner)
+                || context.getHandler().publishesUsers()
+                || DeviceRecord.streamIds(owner).anyMatch(context.records()::isListed);
     }
 
     private void publishRecord(String subjectPrefix, String owner, byte[] body, Set<String> recipients) {
@@ -146,7 +155,8 @@ final class RecordPublisher {
                 context.signatures(),
                 subjectPrefix + owner,
                 context.records().getLastVersion(owner),
-                body);
+                body,
+                isListed(owner));
         context.records().putRecord(record);
         budget.chargeUser(
                 owner,

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -44,6 +45,10 @@ final class RecordStore {
     private final Scheduler scheduler;
     private final Map<String, TokenBucket> budgetsByOrigin = new HashMap<>();
     private final Long2LongSortedMap versionsById = new Long2LongAVLTreeMap();
+
+    /** The records that are not {@linkplain DeviceRecord#isListed listed}. No digest or summary has them. */
+    private final Long2LongSortedMap unlistedVersionsById = new Long2LongAVLTreeMap();
+
     private final long[] bucketDigests = new long[1 << (BUCKET_DEPTH * IdRange.DIGIT_BITS)];
     private final Map<String, Integer> byteCountsByOrigin = new HashMap<>();
     private Consumer<DeviceRecord> listener = _ -> {};
@@ -58,7 +63,8 @@ final class RecordStore {
                     ByteReader.getLong(key, key.length - Long.BYTES),
                     reader.readVarlong(),
                     reader.readTrustedString(),
-                    reader.readVarint());
+                    reader.readVarint(),
+                    reader.getRemaining() == 0 || reader.readBoolean());
             return true;
         });
     }
@@ -78,7 +84,11 @@ final class RecordStore {
 
     /** Returns 0 if there is no such record. */
     long getVersion(long recordId) {
-        return versionsById.get(recordId);
+        return Math.max(versionsById.get(recordId), unlistedVersionsById.get(recordId));
+    }
+
+    boolean isListed(long recordId) {
+        return versionsById.containsKey(recordId);
     }
 
     @Nullable
@@ -156,7 +166,11 @@ final class RecordStore {
     void putRecord(DeviceRecord record) {
         long recordId = DeviceRecord.computeId(record.subject());
         updateIndex(
-                recordId, record.version(), record.getOrigin(), countBytes(record) - countBytes(findRecord(recordId)));
+                recordId,
+                record.version(),
+                record.getOrigin(),
+                countBytes(record) - countBytes(findRecord(recordId)),
+                record.isListed());
         store.put(createKey(RECORD_ROW, recordId), record.signedBytes());
         store.put(
                 createKey(INDEX_ROW, recordId),
@@ -164,6 +178,7 @@ final class RecordStore {
                         .writeVarint(record.version())
                         .writeString(record.getOrigin())
                         .writeVarint(countBytes(record))
+                        .writeBoolean(record.isListed())
                         .toByteArray());
         listener.accept(record);
     }
@@ -178,11 +193,23 @@ final class RecordStore {
         return digests.reduce(0, (left, right) -> left ^ right);
     }
 
-    /** Returns the first {@code maxCount} records from {@code startId} up to but excluding {@code endId}. */
+    /** Returns the first {@code maxCount} listed records from {@code startId} up to but excluding {@code endId}. */
     List<RecordVersion> listVersions(long startId, long endId, int maxCount) {
+        return listVersions(versionsById.subMap(startId, endId), maxCount);
+    }
+
+    /** Like {@link #listVersions}, but includes the unlisted records. */
+    List<RecordVersion> listAllVersions(long startId, long endId, int maxCount) {
+        return Stream.of(versionsById, unlistedVersionsById)
+                .flatMap(versions -> listVersions(versions.subMap(startId, endId), maxCount).stream())
+                .sorted(Comparator.comparingLong(RecordVersion::recordId))
+                .limit(maxCount)
+                .toList();
+    }
+
+    private static List<RecordVersion> listVersions(Long2LongSortedMap range, int maxCount) {
         List<RecordVersion> versions = new ArrayList<>();
-        Iterator<Long2LongMap.Entry> entries =
-                versionsById.subMap(startId, endId).long2LongEntrySet().iterator();
+        Iterator<Long2LongMap.Entry> entries = range.long2LongEntrySet().iterator();
         while (versions.size() < maxCount && entries.hasNext()) {
             Long2LongMap.Entry entry = entries.next();
             versions.add(new RecordVersion(entry.getLongKey(), entry.getLongValue()));
@@ -198,10 +225,12 @@ final class RecordStore {
         return isAvailable;
     }
 
-    private void updateIndex(long recordId, long version, String origin, int addedBytes) {
-        long oldVersion = versionsById.put(recordId, version);
+    private void updateIndex(long recordId, long version, String origin, int addedBytes, boolean isListed) {
+        long oldVersion = versionsById.remove(recordId);
+        unlistedVersionsById.remove(recordId);
+        (isListed ? versionsById : unlistedVersionsById).put(recordId, version);
         bucketDigests[(int) (recordId >>> BUCKET_SHIFT)] ^=
-                hashVersion(recordId, oldVersion) ^ hashVersion(recordId, version);
+                hashVersion(recordId, oldVersion) ^ hashVersion(recordId, isListed ? version : 0);
         byteCountsByOrigin.merge(origin, addedBytes, Integer::sum);
     }
 

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.ServingGuard;
@@ -44,6 +45,12 @@ final class LinkSender {
     /** Returns when a stream that is still delayed starts, or {@link Scheduler#NEVER}. */
     long getDelayedStartMillis(long now) {
         return outbound == null || outbound.getStartMillis() <= now ? Scheduler.NEVER : outbound.getStartMillis();
+    }
+
+    /** Returns the events that the peer holds or is being sent, or null without its subscription. */
+    @Nullable
+    EventSet findHeldEvents() {
+        return peerHoldings == null ? null : peerHoldings.getEvents();
     }
 
     void wakeOutbound() {

@@ -569,6 +569,14 @@ final class OutboundStream implements Connection.StreamWorker {
         return result.events().size();
     }
 
+    /** Returns the number of events that the peer lacks and may read. */
+    private int countReadableEvents() {
+        if (mayRead) {
+            return holdings.getEvents().countMissing();
+        }
+        return removalPast == null ? 0 : holdings.getEvents().countMissing(removalPast);
+    }
+
     private void startPack(byte[] bytes, int limit) {
         int eventCount = PackCodec.readEventCount(bytes);
         creditBytes -= bytes.length;
@@ -579,8 +587,7 @@ final class OutboundStream implements Connection.StreamWorker {
             servingGuard.recordResumption(pendingOffset);
         }
         resumePoint = null;
-        pendingBacklogCount = countRangeEvents()
-                + (cursor < limit && mayRead ? holdings.getEvents().countMissing() : 0);
+        pendingBacklogCount = countRangeEvents() + (cursor < limit ? countReadableEvents() : 0);
         if (pendingBacklogCount == 0) {
             acceptsModel = false;
             model.discardModel();

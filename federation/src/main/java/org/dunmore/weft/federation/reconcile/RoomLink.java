@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.OfferLimit;
 import org.dunmore.weft.federation.admission.RequestLimit;
@@ -26,6 +27,7 @@ import org.dunmore.weft.federation.wire.Message.RoomMessage;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
 import org.dunmore.weft.federation.wire.Message.UnknownRoom;
 import org.dunmore.weft.federation.wire.Message.Unsubscribe;
+import org.jspecify.annotations.Nullable;
 
 /** One room's exchange with one peer: passes the peer's messages to the link's state and its two halves. */
 public final class RoomLink {
@@ -89,6 +91,11 @@ public final class RoomLink {
 
     public Peer getPeer() {
         return peer;
+    }
+
+    /** See {@link LinkSender#findHeldEvents}. */
+    public @Nullable EventSet findHeldEvents() {
+        return sender.findHeldEvents();
     }
 
     public Subscription getSubscription() {

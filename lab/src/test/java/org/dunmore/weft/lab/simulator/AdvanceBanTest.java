@@ -3,8 +3,10 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,56 @@ class AdvanceBanTest {
             assertThat(findBanSender(target))
                     .isEqualTo(fixture.getUser(MODERATOR).id());
         }
+    }
+
+    @Test
+    void laterBansDisplaceNoEarlierOne() {
+        fixture.setMembership(MODERATOR, TARGET, "ban");
+        banStrangers(MODERATOR);
+        receiveHalfOfBacklog(TARGET);
+        assertThat(findBanSender(TARGET)).isNotNull();
+    }
+
+    @Test
+    void bansOfTheReceivingSideDisplaceNoMissingOne() {
+        fixture.setMembership(MODERATOR, TARGET, "ban");
+        banStrangers(ADMINISTRATOR);
+        receiveHalfOfBacklog(TARGET);
+        assertThat(findBanSender(TARGET)).isNotNull();
+    }
+
+    @Test
+    void banActsOnAUserWhoHasLeftAndMayJoinAgain() {
+        fixture.setMembership(MODERATOR, TARGET, "ban");
+        EventId leaveId = fixture.setMembership(TARGET, TARGET, "leave");
+        fixture.awaitEvent(ADMINISTRATOR, leaveId);
+        receiveHalfOfBacklog(ADMINISTRATOR);
+        assertThat(fixture.getServer(ADMINISTRATOR)
+                        .getNode()
+                        .findAdvanceBanSender(
+                                fixture.getRoom(ADMINISTRATOR),
+                                fixture.getUser(TARGET).id()))
+                .isNotNull();
+    }
+
+    @Test
+    void banActsOnTheOnlyMemberOfAServerThatReceivesTheBacklogDirectly() {
+        fixture.getServer(ADMINISTRATOR).kill();
+        fixture.getServer(4).kill();
+        fixture.awaitEvent(0, fixture.setMembership(MODERATOR, TARGET, "ban"));
+        receiveHalfOfBacklog(TARGET);
+        assertThat(findBanSender(TARGET)).isNotNull();
+    }
+
+    private void banStrangers(int senderIndex) {
+        SimulatedUser sender = fixture.getUser(senderIndex);
+        simulation.awaitResult(sender.sendEvents(
+                fixture.roomId(),
+                IntStream.range(0, 40)
+                        .mapToObj(index -> sender.createBody(
+                                EventTypes.MEMBER, "@stranger" + index + ":other.test", "{\"membership\":\"ban\"}"))
+                        .toList()));
+        simulation.runFor(5000);
     }
 
     @Test

@@ -28,6 +28,8 @@ final class MailboxFixture {
     final Simulation simulation;
     final Fixture fixture;
     Set<String> inviteRoomServers = Set.of();
+    Set<String> roomServers = Set.of();
+    boolean publishesUsers = true;
     private int lastNumber;
 
     MailboxFixture(Simulation simulation) {
@@ -187,7 +189,12 @@ final class MailboxFixture {
 
         @Override
         public Set<String> listRoomServers(String userId) {
-            return Set.of();
+            return roomServers;
+        }
+
+        @Override
+        public boolean publishesUsers() {
+            return publishesUsers;
         }
 
         @Override

@@ -328,6 +328,30 @@ class MailboxTest {
     }
 
     @Test
+    void recordOfAnUnpublishedUserReachesOnlyTheServersOfItsRooms() {
+        startServers();
+        String userId = MailboxFixture.getUserId(mail.getName(0));
+        mail.publishesUsers = false;
+        mail.roomServers = Set.of(mail.getName(1));
+        mail.publishKeys(0, "keys");
+        simulation.runFor(60_000);
+        fixture.restartServer(1, _ -> {});
+        simulation.runFor(60_000);
+        BundleTransport.exchangeBundles(fixture, 1, 2);
+        assertThat(mail.hasCurrentKeys(1, 0)).isTrue();
+        assertThat(List.of(2, 3)).noneMatch(index -> mail.getMailbox(index).hasRecord(userId));
+
+        mail.roomServers = Set.of(mail.getName(1), mail.getName(2));
+        BundleTransport.exchangeBundles(fixture, 1, 2);
+        assertThat(mail.hasCurrentKeys(2, 0)).isTrue();
+
+        mail.publishesUsers = true;
+        fixture.restartServer(0, _ -> {});
+        simulation.runFor(60_000);
+        assertThat(mail.hasCurrentKeys(3, 0)).isTrue();
+    }
+
+    @Test
     void recordChangesOfOneOriginAreLimitedInRate() {
         startServers();
         // The origin limits each user, so it takes many to exceed the rate.

@@ -98,6 +98,15 @@ class ApplicationServiceTest {
     }
 
     @Test
+    void userOfAServiceIsFoundOnlyThroughARoom() {
+        registerUser("sms_2").assertOk();
+        assertThat(amal.post("/user_directory/search", "{'search_term':'sms_'}")
+                        .assertOk()
+                        .findValuesAsString("user_id"))
+                .containsExactly(bridge.id, PHONE_ID);
+    }
+
+    @Test
     void namespacesLimitRegistrationsLoginsAndAliases() {
         ApiFixture.runOnLoop(() -> server.restartServer(ServerConfig.Registration.CLOSED, true));
         for (int index = 2; index < 100; index++) {

@@ -53,6 +53,22 @@ class DirectoryTest {
     }
 
     @Test
+    void creatorCannotDeleteAnAliasThatTheRoomListsOrAfterARemoval() {
+        User member = server.registerUser("cy");
+        member.joinRoom(roomId).assertOk();
+        for (String name : List.of("listed", "unlisted", "deleted")) {
+            member.put("/directory/room/#" + name + ":a.test", "{'room_id':'" + roomId + "'}")
+                    .assertOk();
+        }
+        amal.put("/rooms/" + roomId + "/state/m.room.canonical_alias", "{'alias':'#listed:a.test'}")
+                .assertOk();
+        member.delete("/directory/room/#deleted:a.test", "").assertOk();
+        member.delete("/directory/room/#listed:a.test", "").assertError(403, "M_FORBIDDEN");
+        amal.changeMembership(roomId, "ban", member.id).assertOk();
+        member.delete("/directory/room/#unlisted:a.test", "").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
     void directoryIsPagedSearchedAndShared() {
         server.registerUser("cy").joinRoom(roomId).assertOk();
         amal.createRoom("{'visibility':'public','topic':'Medical supplies'}");

@@ -30,6 +30,11 @@ record KeyMailboxHandler(
     }
 
     @Override
+    public boolean publishesUsers() {
+        return context.config().federation().publishUsers();
+    }
+
+    @Override
     public byte[] createRecordBody(String userId) {
         return localKeys.getUserKeys(userId).toBody();
     }

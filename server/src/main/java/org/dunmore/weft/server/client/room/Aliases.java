@@ -12,9 +12,11 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
@@ -187,9 +189,12 @@ public final class Aliases {
 
     /** Returns whether the user may manage the room's addresses: its aliases and its entry in the directory. */
     static boolean canManageAddresses(Room room, String userId) {
+        return RoomAccess.isJoined(room, userId) && hasAddressLevel(room, userId);
+    }
+
+    private static boolean hasAddressLevel(Room room, String userId) {
         PowerLevels levels = room.getCurrentState().getPowerLevels();
-        return RoomAccess.isJoined(room, userId)
-                && levels.getUserLevel(userId) >= levels.getRequiredLevel(CANONICAL_ALIAS_TYPE, true);
+        return levels.getUserLevel(userId) >= levels.getRequiredLevel(CANONICAL_ALIAS_TYPE, true);
     }
 
     private CompletableFuture<Response> getAlias(Request request) {
@@ -219,10 +224,9 @@ public final class Aliases {
         String alias = request.getPathParameter("alias");
         ObjectNode entry = getEntry(alias);
         requireNamespace(session, alias);
-        if (!entry.get("creator").stringValue().equals(session.userId())
-                && !canManageAddresses(getRoom(entry), session.userId())) {
+        if (!hasCreatorRight(session, alias, entry) && !canManageAddresses(getRoom(entry), session.userId())) {
             throw MatrixException.createForbiddenError(
-                    "only its creator or a moderator of the room can delete an alias");
+                    "only a moderator of the room can delete an alias, or its creator unless the room has removed them or lists the alias");
         }
         RoomId roomId = RoomId.parse(entry.get("room_id").stringValue());
         changeAlias(roomId, alias, () -> {
@@ -230,6 +234,22 @@ public final class Aliases {
             aliasesByRoom.delete(roomId.toString(), alias);
         });
         return Response.EMPTY_OBJECT;
+    }
+
+    /** The creator of an alias loses the right to delete it by a kick or a ban, and needs a moderator's level once the room lists it. */
+    private boolean hasCreatorRight(Session session, String alias, ObjectNode entry) {
+        String userId = session.userId();
+        if (!entry.get("creator").stringValue().equals(userId)) {
+            return false;
+        }
+        if (session.service() != null && session.service().aliases().reservesId(alias)) {
+            return true;
+        }
+        Room room = getRoom(entry);
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        return member != null
+                && member.getSender().equals(userId)
+                && (hasAddressLevel(room, userId) || !KnownAliases.claimsAlias(room, alias));
     }
 
     /** Runs {@code change}, which adds or deletes {@code alias}, so that a service's right by it begins or ends now. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No later or competing state event approves a redaction that a concurrent change has canceled. Bob is a moderator. */
 @ParameterizedClass
@@ -79,6 +80,21 @@ class CanceledRedactionTest extends TwoServerRoom {
             assertThat(client.timeline.getLast().path("type").stringValue()).isEqualTo(EventTypes.POWER_LEVELS);
         }
         assertThat(new SyncClient(alice, room).getUnreadCount()).isEqualTo(messageCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a limited timeline undoes a redaction, and a client that is not far behind is promised none",
+            withExceptions = AssertionError.class)
+    void clientWithAPartialViewReloadsAMessageWhoseRedactionIsCanceled() {
+        bob.redactEvent(room, target);
+        SyncClient client =
+                new SyncClient(carol, room, "&filter=" + TestUser.encodeFilter("{'room':{'timeline':{'limit':100}}}"));
+        int limitedCount = client.limitedCount;
+        setLevels(creator, 0, 0);
+        healServers();
+        client.catchUp();
+        assertThat(client.limitedCount).isGreaterThan(limitedCount);
     }
 
     @Test
