@@ -59,9 +59,14 @@ public final class ChunkTable {
 
     /** Returns the keys that start with {@code prefix}, ascending. It reads them in pages, and the consumer may write. */
     public Stream<byte[]> streamKeys(byte[] prefix) {
+        return streamKeys(prefix, null);
+    }
+
+    /** Like {@link #streamKeys(byte[])}, but only the keys that are greater than {@code previousKey}. */
+    public Stream<byte[]> streamKeys(byte[] prefix, byte @Nullable [] previousKey) {
         int pageSize = 256;
         return Stream.iterate(
-                        listKeys(prefix, null, pageSize),
+                        listKeys(prefix, previousKey, pageSize),
                         page -> !page.isEmpty(),
                         page -> page.size() < pageSize ? List.of() : listKeys(prefix, page.getLast(), pageSize))
                 .flatMap(List::stream);

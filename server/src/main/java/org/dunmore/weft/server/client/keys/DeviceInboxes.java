@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.keys;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -56,6 +57,9 @@ final class DeviceInboxes {
 
     private final Map<DeviceAddress, Integer> byteCounts = new LruMap<>(MAX_CACHED_DEVICES);
 
+    /** The last message that each device has acknowledged. A scan from an earlier key would step over a tombstone for each. */
+    private final Map<DeviceAddress, byte[]> acknowledgedKeys = new LruMap<>(MAX_CACHED_DEVICES);
+
     /** The messages below a device's number belong to an ended login, and await their deletion. */
     private final Map<DeviceAddress, Long> cutoffNumbers = new HashMap<>();
 
@@ -96,6 +100,7 @@ final class DeviceInboxes {
                 loadCutoff(key);
             } else {
                 byteCounts.remove(device);
+                acknowledgedKeys.remove(device);
                 userWaker.accept(device.userId());
             }
         });
@@ -112,6 +117,8 @@ final class DeviceInboxes {
                 .writeVarint(eventBytes)
                 .writeString(source)
                 .toByteArray();
+        // After a restore, a returned message can have a higher number than later ones.
+        acknowledgedKeys.computeIfPresent(device, (_, last) -> Arrays.compareUnsigned(last, key) < 0 ? last : null);
         // Most messages are read within a second, and need not cross to a replica at another site.
         store.runDeferrableWrites(() -> messages.putRow(key, event));
         Integer byteCount = byteCounts.computeIfPresent(device, (_, formerCount) -> formerCount + eventBytes);
@@ -133,7 +140,10 @@ final class DeviceInboxes {
         if (!computePosition(delivered).equals(position)) {
             delivered.clear();
         } else if (context.commitGate().isStorageAvailable()) {
-            delivered.forEach(entry -> deleteEntry(device, entry));
+            for (Entry entry : delivered) {
+                deleteEntry(device, entry);
+                acknowledgedKeys.put(device, entry.key);
+            }
             delivered.clear();
         }
         List<byte[]> events = new ArrayList<>();
@@ -263,7 +273,8 @@ final class DeviceInboxes {
     }
 
     private Stream<Entry> streamEntries(DeviceAddress device) {
-        return streamStoredEntries(device).dropWhile(entry -> isCutOff(device, entry));
+        return messages.streamKeys(device.write(new ByteWriter()).toByteArray(), acknowledgedKeys.get(device))
+.map(Entry::parseKey).dropWhile(entry -> isCutOff(device, entry));
     }
 
     private Stream<Entry> streamStoredEntries(DeviceAddress device) {
