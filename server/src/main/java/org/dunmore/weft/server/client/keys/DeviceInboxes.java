@@ -1,9 +1,9 @@
 package org.dunmore.weft.server.client.keys;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -274,7 +274,8 @@ final class DeviceInboxes {
 
     private Stream<Entry> streamEntries(DeviceAddress device) {
         return messages.streamKeys(device.write(new ByteWriter()).toByteArray(), acknowledgedKeys.get(device))
-.map(Entry::parseKey).dropWhile(entry -> isCutOff(device, entry));
+                .map(Entry::parseKey)
+                .dropWhile(entry -> isCutOff(device, entry));
     }
 
     private Stream<Entry> streamStoredEntries(DeviceAddress device) {

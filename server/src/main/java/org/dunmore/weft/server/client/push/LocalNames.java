@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Set;
-import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
@@ -73,10 +72,13 @@ public final class LocalNames {
 
     private void readMemberEvents() {
         StateGraph graph = room.getStateGraph();
-        while (stateEventCount < graph.getCommittedEventCount()) {
-            StateEvent event = graph.getEvent(stateEventCount++);
+        for (; stateEventCount < graph.getCommittedEventCount(); stateEventCount++) {
+            if (!graph.isMemberEvent(stateEventCount)) {
+                continue;
+            }
+            StateEvent event = graph.getEvent(stateEventCount);
             String userId = event.getStateKey();
-            if (event.getType().equals(EventTypes.MEMBER) && Identifiers.isUserOfServer(userId, serverName)) {
+            if (Identifiers.isUserOfServer(userId, serverName)) {
                 addName(userId, PushEvent.getLocalpart(userId));
                 addName(userId, PushEvent.readDisplayName(room, event).toLowerCase(Locale.ROOT));
             }
