@@ -151,6 +151,7 @@ public enum Table {
     LOG_IMPORTED_TABLES(0xA5, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     LOG_INBOX(0xA6, Kind.PRIMARY, Restore.SERVER_LOG, RoomDeletion.KEEP),
     LOG_REPLICAS(0xA7, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
+    ROOM_SERVERS(0xB4, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     PREVIOUS_LOGS(0xA8, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     IMPORTED_CREDENTIALS(0xA9, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ROOM_CHUNKS(0xAA, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.LISTENER),

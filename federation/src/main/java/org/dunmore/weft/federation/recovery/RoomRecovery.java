@@ -118,6 +118,7 @@ public final class RoomRecovery implements RecoveryGate {
     private @Nullable SalvageImporter salvageImporter;
     private BooleanSupplier serverLogReturning = () -> false;
     private BooleanSupplier serverLogIncomplete = () -> false;
+    private Predicate<Peer> mayHoldEvents = _ -> true;
     private Runnable lossListener = () -> {};
     private boolean recovering;
     private boolean lossSuspected;
@@ -327,6 +328,11 @@ public final class RoomRecovery implements RecoveryGate {
         sweep.resumeSweep();
         alarm.wakeNow();
         lossListener.run();
+    }
+
+    /** Sets the test for the servers that may hold lost events. The others are compared too, but delay nothing. */
+    public void setHolderPredicate(Predicate<Peer> predicate) {
+        mayHoldEvents = predicate;
     }
 
     /** Sets the callback for each change of {@link #findLossId} or {@link #hasTimedOut} that no timer causes. */
@@ -621,7 +627,8 @@ public final class RoomRecovery implements RecoveryGate {
     }
 
     private boolean awaitsPeerComparison() {
-        return !uncomparedPeers.hasTimedOut() && hasUncomparedPeer();
+        return !uncomparedPeers.hasTimedOut()
+                && (awaitsDirectory() || uncomparedPeers.streamPeers().anyMatch(mayHoldEvents));
     }
 
     private boolean hasUncomparedPeer() {

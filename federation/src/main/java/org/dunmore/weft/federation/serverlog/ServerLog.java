@@ -70,6 +70,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private final Alarm deferralAlarm;
     private final ReplicaRoster roster;
     private final LogCompleteness completeness;
+    private final RoomServerSet roomServers;
     private final List<Runnable> completionListeners = new ArrayList<>();
     private final ReplicaSelector selector;
     private final LockedLogs lockedLogs;
@@ -108,6 +109,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         roster = new ReplicaRoster(store);
         selector = new ReplicaSelector(context, peers.getDirectory(), replicas);
         completeness = new LogCompleteness(context, peers.getDirectory(), recovery, roster);
+        roomServers = new RoomServerSet(context, this::handlePeerChanged);
         lockedLogs = new LockedLogs(context, recovery::suspectLoss);
         archive = new RoomArchive(context, peers::isStorageAvailable, replicator, this::detectReturnedEvents);
         uploadBudget = new UploadBudget(context, replicas.values(), replicator::getLastBulkMillis);
@@ -126,6 +128,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         started = true;
         store.getIndex().setChangeListener(this::handleChange);
         recovery.setServerLogPredicates(this::isReturning, this::mayLackRows);
+        recovery.setHolderPredicate(peer -> roomServers.mayContainName(peer.getName()) || mayLackRows());
         recovery.setLossListener(alarm::wakeNow);
         store.setLossPredicate(() -> recovery.isLossSuspected() && !isVerified());
         archive.startArchiving();
@@ -374,6 +377,9 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             }
         }
         updateCompleteness();
+        if (store.getIndex().getRecordCount() > 0 && peers.isStorageAvailable()) {
+            roomServers.storeChanges(recovery.findLossId() == null && !mayLackRows());
+        }
         updateRoster();
         lockedLogs.reviewLogs(
                 now - startMillis,

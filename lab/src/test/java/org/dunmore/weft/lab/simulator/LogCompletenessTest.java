@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -105,6 +107,25 @@ class LogCompletenessTest {
 
         awaitCompleteLog();
         assertThat(owner.readRows()).containsOnlyKeys(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deadServerDelaysDenialsOnlyIfItHasSharedARoom(boolean sharesRoom) {
+        List<SimulatedServer> holders = owner.listHolders();
+        SimulatedServer dead = others.reversed().stream()
+                .filter(other -> !holders.contains(other))
+                .findFirst()
+                .orElseThrow();
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        simulation.createRoom(List.of(server, sharesRoom ? dead : holders.getFirst()));
+        simulation.runFor(10_000);
+        dead.cutPower();
+
+        owner.restartServer(_ -> server.restoreBackup(backup));
+        simulation.runFor(60_000);
+
+        assertThat(server.getNode().getRecovery().mayLackEvents(null)).isEqualTo(sharesRoom);
     }
 
     private void awaitCompleteLog() {

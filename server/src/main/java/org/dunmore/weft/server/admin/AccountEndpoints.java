@@ -28,6 +28,7 @@ record AccountEndpoints(
     Response listUsers() {
         return Response.fromJson(Map.of(
                 "user_ids", accounts.listUserIds(),
+                "complete", !accounts.mayLackUsers(),
                 "suspended_user_ids", accounts.listUserIds(AccountState.SUSPENDED),
                 "deactivated_user_ids", accounts.listUserIds(AccountState.DEACTIVATED)));
     }

@@ -209,6 +209,10 @@ final class UserCommand {
         for (JsonNode userId : response.path("user_ids")) {
             spec.commandLine().getOut().println(userId.asString() + labelsByUser.getOrDefault(userId, ""));
         }
+        if (!response.path("complete").asBoolean(true)) {
+            throw new ConfigException(
+                    "the list may lack accounts after a data loss; \"weft doctor\" says what the server waits for");
+        }
     }
 
     private void restrictUser(ConfigOption config, String path, String username, String resultLabel) {

@@ -103,7 +103,7 @@ public final class ClientApi {
         new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
         new CreateRoomEndpoint(context, memberships, aliases, directory, transactions).addRoutes(routes);
         membershipEndpoints = new MembershipEndpoints(routes, rooms, memberships, aliases);
-        membershipEndpoints.addRoutes();
+        membershipEndpoints.addRoutes(userId -> getTimeline().hasMissingJoin(userId));
 
         Counter stream = new Counter(context.store(), "stream");
         Filters filters = new Filters(context);

@@ -43,6 +43,8 @@ class EmptyDirectoryTest extends FederationFixture {
         JsonClient nurse = logIn("nurse");
         TrainingRun.sendMessages(nurse, TrainingRun.createRoom(nurse, "Ward"), 1);
         assertThat(runOn("north", "doctor")).contains("weft accept-data-loss");
+        assertThatThrownBy(() -> runOn("north", "user", "list")).hasMessageContainingAll("@nurse:north", "may lack");
+        assertThatThrownBy(() -> runOn("north", "user", "deactivate", "alice")).hasMessageContaining("retry later");
 
         runOn("north", "accept-data-loss");
 

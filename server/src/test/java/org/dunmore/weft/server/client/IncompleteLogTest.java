@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client;
 
+import org.jspecify.annotations.Nullable;
+import org.dunmore.weft.core.event.RoomId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -106,6 +108,28 @@ class IncompleteLogTest {
         }
         amal.user.post("/createRoom", "{'room_alias_name':'ward'}").assertError(503, CATCHING_UP);
         amal.user.sendText(amal.user.createRoom("{}"), "works").assertOk();
+    }
+
+    @Test
+    void lostJoinIsNeitherReportedAsALeaveNorOmittedFromTheList() {
+        String lostRoomId = amal.user.createRoom("{}");
+        amal.readSync();
+        ApiFixture restored = restoreBackup();
+        restored.gateway.returnRecords(restored, lost.store);
+        ApiFixture.runOnLoop(() -> restored.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean mayLackEvents(@Nullable RoomId id) {
+                return true;
+            }
+        });
+
+        assertThat(amal.readSync().at("/rooms/leave").has(lostRoomId)).isFalse();
+        amal.user.get("/joined_rooms").assertError(503, CATCHING_UP);
+        bo.user.get("/joined_rooms").assertBody("{'joined_rooms':[]}");
+
+        ApiFixture.runOnLoop(() -> restored.gateway.recovery = new FinishedRecovery());
+        assertThat(amal.readSync().at("/rooms/leave").has(lostRoomId)).isTrue();
+        amal.user.get("/joined_rooms").assertBody("{'joined_rooms':['" + roomId + "']}");
     }
 
     /** The rows return in random order, with restarts between. Each response is the control's, or retryable. */

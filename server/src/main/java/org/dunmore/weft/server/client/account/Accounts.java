@@ -250,6 +250,11 @@ public final class Accounts {
         return statesByUser.containsKey(userId);
     }
 
+    /** Returns whether the server log can still return accounts. */
+    public boolean mayLackUsers() {
+        return context.gateway().getServerLog().mayLackRows();
+    }
+
     /** Returns whether {@code userId} has no account on this disk, but the server log can still return one. */
     public boolean mayLackUser(String userId) {
         return !hasUser(userId) && accounts.isUnknown(userId);

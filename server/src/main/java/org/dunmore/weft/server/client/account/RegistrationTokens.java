@@ -71,10 +71,10 @@ public final class RegistrationTokens {
         return token;
     }
 
-    /** Returns whether the token existed. */
+    /** Returns whether the token existed, or may have been lost. The deletion also ends a lost one. */
     public boolean deleteToken(String token) {
         String tokenHash = Secrets.hashToken(token);
-        boolean existed = tokens.containsLocal(tokenHash);
+        boolean existed = tokens.containsLocal(tokenHash) || tokens.isUnknown(tokenHash);
         deleteRows(tokenHash);
         return existed;
     }

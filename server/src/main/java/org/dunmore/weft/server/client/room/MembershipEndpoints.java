@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.server.client.common.ClientErrors;
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +37,8 @@ public final class MembershipEndpoints {
         this.aliases = aliases;
     }
 
-    public void addRoutes() {
+    /** {@code hasMissingJoin} tests whether a data loss has removed one of a user's joins. */
+    public void addRoutes(Predicate<String> hasMissingJoin) {
         routes.getRouter()
                 .addRoute(
                         "GET",
@@ -59,14 +62,16 @@ public final class MembershipEndpoints {
             memberships.forgetRoom(RoomAccess.parseRoomId(request), session.userId());
             return Response.EMPTY_OBJECT;
         });
-        routes.addRoute(
-                "GET",
-                "/joined_rooms",
-                (_, session) -> Response.fromJson(Map.of(
-                        "joined_rooms",
-                        rooms.listJoinedRooms(session.userId()).stream()
-                                .map(room -> room.getId().toString())
-                                .toList())));
+        routes.addRoute("GET", "/joined_rooms", (_, session) -> {
+            if (hasMissingJoin.test(session.userId())) {
+                throw ClientErrors.createCatchingUpError("rooms", "retry later");
+            }
+            return Response.fromJson(Map.of(
+                    "joined_rooms",
+                    rooms.listJoinedRooms(session.userId()).stream()
+                            .map(room -> room.getId().toString())
+                            .toList()));
+        });
         addTargetedRoute("invite", Membership.INVITE, (_, _) -> {});
         addTargetedRoute("ban", Membership.BAN, (_, _) -> {});
         // Kick and unban author the same event, so each must refuse to act as the other.

@@ -435,6 +435,10 @@ final class SyncBatch {
                 user.scheduleWake();
                 return;
             }
+            // This can last for days, so a later request repeats the check.
+            if (registry.getLostJoins().isJoinMissing(viewer.userId(), roomId)) {
+                return;
+            }
             reportInviteOrLeave(roomId);
             checkedRoomCount++;
         }

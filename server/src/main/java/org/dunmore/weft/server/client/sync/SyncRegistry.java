@@ -53,6 +53,7 @@ final class SyncRegistry {
     private final MembershipIndex memberships;
     private final ChangeLog changeLog;
     private final UserRooms userRooms;
+    private final LostJoins lostJoins;
     private final DeletedMemberships deletedMemberships;
     private final SizedCache<MessageBlock> messageBlocks = MessageIndex.createCache();
     private final Map<String, SyncUser> usersById = new HashMap<>();
@@ -76,6 +77,8 @@ final class SyncRegistry {
         changeLog = context.feed().getChangeLog();
         roomTypes = new RoomTypes(context);
         userRooms = new UserRooms(context.store());
+        lostJoins = new LostJoins(context, userRooms);
+        lostJoins.startRecording();
         deletedMemberships = new DeletedMemberships(context.store());
         context.gateway()
                 .getReplicatedStore()
@@ -183,6 +186,12 @@ final class SyncRegistry {
     void recordRoom(SyncUser user, Room room) {
         if (!user.recordedRoomNumbers.contains(room.getNumber()) && wasPresent(user.userId, room)) {
             user.recordedRoomNumbers.add(room.getNumber());
+            // An earlier release recorded no joins.
+            if (!userRooms.isJoined(user.userId, room.getId())
+                    && room.getCurrentState().getMembership(user.userId) == Membership.JOIN
+                    && !context.gateway().getRecovery().mayLackEvents(room.getId())) {
+                userRooms.setJoined(user.userId, room.getId(), true);
+            }
             userRooms.addRoom(user.userId, room.getId());
         }
     }
@@ -276,6 +285,10 @@ final class SyncRegistry {
 
     DeletedMemberships getDeletedMemberships() {
         return deletedMemberships;
+    }
+
+    LostJoins getLostJoins() {
+        return lostJoins;
     }
 
     UserRooms getUserRooms() {

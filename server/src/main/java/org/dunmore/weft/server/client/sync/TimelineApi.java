@@ -182,6 +182,11 @@ public final class TimelineApi {
         return new LevelEdits(store, services.mergedLevels(), services.deliveredLevels());
     }
 
+    /** Returns whether the user has a join that this disk has lost, and that another server may still return. */
+    public boolean hasMissingJoin(String userId) {
+        return registry.getLostJoins().hasMissingJoin(userId);
+    }
+
     public TimelineServices getServices() {
         return services;
     }

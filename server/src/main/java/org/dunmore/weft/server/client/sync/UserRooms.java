@@ -13,11 +13,12 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 
 /**
- * Every room that /sync may have shown to each user. A sync token names no joined room, so after a loss of data only this
+ * Every room that each user has joined, or that /sync may have shown. A sync token names no joined room, so after a loss of data only this
  * list can name the rooms that a client must drop. See journal/sync-after-rollback.md.
  */
 final class UserRooms {
     private static final byte[] EMPTY_VALUE = {};
+    private static final byte[] JOINED_VALUE = {1};
 
     private final KeyValueStore store;
 
@@ -29,15 +30,37 @@ final class UserRooms {
     }
 
     void addRoom(String userId, RoomId roomId) {
-        byte[] key = Table.USER_ROOMS
-                .startKey()
-                .writeString(userId)
-                .writeBytes(encodeRoomId(roomId))
-                .toByteArray();
+        byte[] key = createKey(userId, roomId);
         if (store.get(key) == null) {
             store.put(key, EMPTY_VALUE);
             indexedCountsByUser.remove(userId);
         }
+    }
+
+    /** Records whether the user's latest member event is a join. Only a join adds the room. */
+    void setJoined(String userId, RoomId roomId, boolean isJoined) {
+        byte[] key = createKey(userId, roomId);
+        byte[] value = store.get(key);
+        if (isJoined != (value != null && value.length > 0)) {
+            store.put(key, isJoined ? JOINED_VALUE : EMPTY_VALUE);
+            indexedCountsByUser.remove(userId);
+        }
+    }
+
+    /** Returns the rooms for which {@link #setJoined} has recorded a join, perhaps before a loss of data. */
+    List<RoomId> listJoinedRoomIds(String userId) {
+        List<RoomId> roomIds = new ArrayList<>();
+        byte[] prefix = Table.USER_ROOMS.startKey().writeString(userId).toByteArray();
+        store.scanPrefix(
+                prefix,
+                (key, value) ->
+                        value.length == 0 || roomIds.add(RoomId.read(new ByteReader(key, prefix.length, key.length))));
+        return roomIds;
+    }
+
+    boolean isJoined(String userId, RoomId roomId) {
+        byte[] value = store.get(createKey(userId, roomId));
+        return value != null && value.length > 0;
     }
 
     /** Takes note of the row {@code key}, which the server log has returned, and returns its user ID. */
@@ -74,6 +97,14 @@ final class UserRooms {
                 createIndexKey(userId, endIndex),
                 (_, value) -> roomIds.add(RoomId.read(new ByteReader(value))));
         return roomIds;
+    }
+
+    private static byte[] createKey(String userId, RoomId roomId) {
+        return Table.USER_ROOMS
+                .startKey()
+                .writeString(userId)
+                .writeBytes(encodeRoomId(roomId))
+                .toByteArray();
     }
 
     private static byte[] createIndexKey(String userId, int index) {
