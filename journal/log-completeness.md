@@ -23,9 +23,14 @@ An outdated replica, a restart and a bundle each made it false too early. An emp
 
 `hasUnreturnedRecords` and `isVerified` remain, for questions that the state does not answer: whether records are in transit now, and whether an undetected rollback is ruled out.
 
+## Reads
+
+The design asked for a token that proves completeness, and for sealed results. Nearly all reads serve a user's own data, which a cut-off server must answer, so they would all have opted out.
+`ReplicatedTable` has no plain read instead: a caller chooses `findOrRetry` or `findLocal`. The tables with binary rows, and the heap copies of accounts, pushers and the room directory, are not covered.
+
 ## Cost in availability
 
-While the log is incomplete, these get 503: registrations by clients, unknown tokens, logins of unknown users, whole key backups, unknown aliases and profiles, and invites of unknown local users. No room is deleted.
+While the log is incomplete, these get 503: registrations by clients, unknown tokens, logins of unknown users, whole key backups, unknown aliases and profiles, new aliases, and invites of unknown local users. No room is deleted.
 Sends, pushes, bridges, known logins and the operator's accounts work.
 
 | Case | Before | Now |

@@ -23,5 +23,5 @@ Three known issues remained, and the fix for a forgotten room caused a fourth: a
 
 ## Costs
 
-A room whose join is on the other side of a split appears as left until the heal, in agreement with `/joined_rooms`. Waiting for it would keep a destroyed room listed for 7 days while any server is down. This reverses [an earlier fix](bugs/restore-reports-leave-of-joined-room.md).
+A room whose join is on the other side of a split appeared as left until the heal, in agreement with `/joined_rooms`. This reversed [an earlier fix](bugs/restore-reports-leave-of-joined-room.md), and was [itself reversed](bugs/restore-in-split-reports-false-leave.md) once the list recorded joins.
 A client gets one redundant `leave` for each room that its user left earlier, 64 in a response. A room whose row reached no replica before the disk died cannot be named.

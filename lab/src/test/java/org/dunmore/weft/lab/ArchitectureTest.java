@@ -3,6 +3,7 @@ package org.dunmore.weft.lab;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -15,9 +16,12 @@ import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import com.tngtech.archunit.library.dependencies.SliceRule;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.SendBatch;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -46,6 +50,24 @@ class ArchitectureTest {
             "java\\.util\\.(Date|Random|SplittableRandom)\\.<init>\\(\\)",
             "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|\\w+Timeout)\\(.*",
             "java\\..*\\.parallel(Stream)?\\(\\)"));
+
+    /** A class that has a plain {@code JsonTable} and names a replicated table must have a {@code ReplicatedTable} for that. */
+    @Test
+    void replicatedJsonRowsAreReadThroughReplicatedTable() {
+        assertThat(CLASSES.stream()
+                        .filter(type -> callsConstructor(type, JsonTable.class)
+                                && !callsConstructor(type, ReplicatedTable.class))
+                        .flatMap(type -> type.getFieldAccessesFromSelf().stream())
+                        .filter(access -> access.getTargetOwner().isEquivalentTo(Table.class)
+                                && Table.valueOf(access.getName()).getKind() == Table.Kind.REPLICATED)
+                        .map(JavaAccess::getDescription))
+                .isEmpty();
+    }
+
+    private static boolean callsConstructor(JavaClass caller, Class<?> target) {
+        return caller.getConstructorCallsFromSelf().stream()
+                .anyMatch(call -> call.getTargetOwner().isEquivalentTo(target));
+    }
 
     @Test
     void modulesDependOnlyOnEarlierModules() {

@@ -12,10 +12,13 @@ import org.dunmore.weft.server.feed.ChangeLog;
  * @param position the log position of the first event that it has not received
  * @param retractionIndex the index of the first of the room's retractions that it has not received
  * @param gapEndPosition the end of the former member's readable range when a response omitted an event outside that
- *     range; or NONE
+ *     range; or NONE; or REPLAY
  */
 record RoomCursor(int position, int retractionIndex, StateCursor state, int gapEndPosition) {
     static final int NONE = -1;
+
+    /** After a loss of data, the client may hold events beyond the position, so its next timeline must replace that. */
+    static final int REPLAY = 0;
 
     private static final int ALL_MEMBERS_FLAG = 1;
     private static final int GAP_FLAG = 2;
@@ -89,6 +92,10 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, int gapE
         return retraction.kind() != Retractions.Kind.REDACTION
                 && retraction.targetPosition() < position
                 && position <= retraction.causePosition() + 1;
+    }
+
+    RoomCursor startReplay() {
+        return new RoomCursor(position, retractionIndex, state, REPLAY);
     }
 
     RoomCursor forgetState() {

@@ -126,6 +126,9 @@ final class RoomUpdate {
 
     /** Adds the last events of the history order below {@code endPosition}, back to the last one that the client holds. */
     private void addWindow(RoomCursor since, int endPosition) {
+        // The page that follows replaces the timeline, and older events would be appended to the client's.
+        boolean precedesReplay = since.gapEndPosition() == RoomCursor.REPLAY
+                && endPosition < reader.access().getEndPosition();
         HistoryToken end = HistoryToken.fromLogPosition(endPosition);
         HistoryScan scan = new HistoryScan(
                 end, HistoryToken.UNBOUNDED, true, options.timeline().limit(), options.timeline());
@@ -136,7 +139,8 @@ final class RoomUpdate {
                         options.resendsRoom() || (event.position() >= since.position() && !isHeldRemoval(event)))
                 .toList()
                 .reversed());
-        timeline.subList(0, state.countMisleadingEvents(timeline, endPosition)).clear();
+        timeline.subList(0, precedesReplay ? timeline.size() : state.countMisleadingEvents(timeline, endPosition))
+                .clear();
         boolean isShortened = timeline.size() < scan.getEvents().size();
         if (!isShortened) {
             previousBatch = scan.getCursor();
@@ -158,6 +162,7 @@ final class RoomUpdate {
         addLazyMembers(since.state(), endPosition);
         state.rewindWindow(timeline);
         cursor = new RoomCursor(endPosition, since.retractionIndex(), state.renderEvents(), updateGap(since));
+        cursor = precedesReplay ? cursor.startReplay() : cursor;
         byteCount += RenderedEvent.countBytes(timeline);
     }
 

@@ -197,7 +197,7 @@ final class SlidingExchange implements SyncExchange {
         }
         return state.origin() == SlidingState.Origin.ROLLED_BACK
                         && !state.sentRooms().containsKey(room.getId())
-                ? progress.withCursor(cursor.forgetState())
+                ? progress.withCursor(cursor.forgetState().startReplay())
                 : progress;
     }
 

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -209,6 +211,11 @@ final class SyncBatch {
             progress = progress.withCursor(cursor.forgetState());
         }
         SyncOptions options = scope.roomOptions().apply(room);
+        if (cursor != null
+                && since.kind() == SyncToken.Kind.ROLLED_BACK
+                && scope.options().isPartialView()) {
+            progress = progress.withCursor(requireNonNull(progress.cursor()).startReplay());
+        }
         PlannedRoom planned = new PlannedRoom(
                 syncRoom,
                 options == null ? scope.options() : options,
@@ -252,7 +259,16 @@ final class SyncBatch {
                 && !planned.progress.isInitial()
                 && !reader.isForgotten()
                 && EarlierJoins.hasReturnedJoin(reader.getRoom(), viewer.userId(), version, since)) {
-            cursor = RoomCursor.START;
+            cursor = planned.options.isPartialView() ? RoomCursor.START.startReplay() : RoomCursor.START;
+        }
+        // Only a timeline that has one of the client's events lets matrix-js-sdk put the others in order.
+        if (cursor != null
+                && cursor.gapEndPosition() == RoomCursor.REPLAY
+                && !registry.isServing(reader.getRoom().getId())) {
+            keepRoomPending(planned);
+            timelineRoomIds.add(reader.getRoom().getId());
+            user.scheduleWake();
+            return;
         }
         if (join == null) {
             if (cursor != null) {
@@ -431,12 +447,8 @@ final class SyncBatch {
         List<RoomId> roomIds =
                 registry.getUserRooms().listRoomIds(viewer.userId(), checkedRoomCount, MAX_CHECKED_ROOMS);
         for (RoomId roomId : roomIds) {
-            if (registry.isRoomReturning(roomId)) {
+            if (registry.isRoomReturning(roomId) || registry.getLostJoins().isJoinMissing(viewer.userId(), roomId)) {
                 user.scheduleWake();
-                return;
-            }
-            // This can last for days, so a later request repeats the check.
-            if (registry.getLostJoins().isJoinMissing(viewer.userId(), roomId)) {
                 return;
             }
             reportInviteOrLeave(roomId);

@@ -148,6 +148,10 @@ record SyncOptions(
         return config == null || config.requiresState(type, stateKey);
     }
 
+    boolean isPartialView() {
+        return maxBacklog != Integer.MAX_VALUE;
+    }
+
     boolean resendsState(SyncToken since) {
         return fullState || since.kind() == SyncToken.Kind.ROLLED_BACK;
     }

@@ -301,6 +301,11 @@ final class SyncRegistry {
         return !recovery.isReady(null) || recovery.isIncomplete(roomId);
     }
 
+    /** Returns false while the recovery, for a limited time, compares the room with the reachable servers. */
+    boolean isServing(RoomId roomId) {
+        return context.gateway().getRecovery().isServing(roomId);
+    }
+
     void wakeUser(String userId) {
         SyncUser user = usersById.get(userId);
         if (user != null) {

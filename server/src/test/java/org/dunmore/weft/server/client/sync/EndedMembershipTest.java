@@ -158,6 +158,7 @@ class EndedMembershipTest extends TwoServerRoom {
         MemoryStore backup = west.copyStore();
         SyncClient client = new SyncClient(alice, creator.createRoom(alice, bob));
         AtomicBoolean isRecovering = new AtomicBoolean(true);
+        AtomicBoolean isHolderAwaited = new AtomicBoolean(true);
         west.recovery = new FinishedRecovery() {
             @Override
             public boolean isReady(@Nullable RoomId roomId) {
@@ -169,10 +170,9 @@ class EndedMembershipTest extends TwoServerRoom {
                 return isFetched && isRecovering.get();
             }
 
-            // A server stays down.
             @Override
             public boolean mayLackEvents(@Nullable RoomId roomId) {
-                return true;
+                return isHolderAwaited.get();
             }
         };
         west.restoreBackup(backup);
@@ -184,6 +184,10 @@ class EndedMembershipTest extends TwoServerRoom {
         assertThat(longPoll).isNotDone();
 
         isRecovering.set(false);
+        west.advanceSeconds(2);
+        assertThat(longPoll).isNotDone();
+
+        isHolderAwaited.set(false);
         west.advanceSeconds(2);
 
         assertThat(longPoll).isDone();

@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.client.sync;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ import org.dunmore.weft.server.client.fixture.TwoServerRoom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Sync tokens that were issued after the backup from which the server is restored. */
 class RolledBackTokenTest extends TwoServerRoom {
@@ -43,6 +46,21 @@ class RolledBackTokenTest extends TwoServerRoom {
         }
         assertThat(alice.get(room, "/members?at=" + token).assertOk().findValuesAsString("state_key"))
                 .contains(newcomer.id());
+    }
+
+    @Test
+    void olderEventsReplaceTheTimelineOfAPartialView() {
+        MemoryStore backup = west.copyStore();
+        bob.sendTexts(room, "later", 20);
+        healServers();
+        String path = "/sync?filter=" + URLEncoder.encode("{\"room\":{\"timeline\":{\"limit\":8}}}", UTF_8);
+        String token = alice.get(path).assertOk().required("next_batch").asString();
+        west.restoreBackup(backup);
+
+        JsonNode response = alice.get(path + "&since=" + token).assertOk();
+
+        assertThat(response.at("/rooms/join/" + room + "/timeline/limited").asBoolean(false))
+                .isTrue();
     }
 
     @Test
