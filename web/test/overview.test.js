@@ -41,6 +41,7 @@ test("the overview and the people search cover a server without a shared room, a
 
   cluster.runCommand("heal");
   await overview.getByText("3 servers: 3 in contact").waitFor();
+  assert.match(await (await fetch(`${server.admin_url}/metrics`)).text(), /^weft_peers_unreachable 0/m);
   await waitUntil("the invite has arrived", async () => {
     const { rooms } = await nurse.callApi("GET", "/sync");
     return Object.keys(rooms?.invite ?? {}).length === 1;

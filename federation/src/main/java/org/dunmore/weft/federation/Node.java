@@ -313,6 +313,11 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
+    public Set<String> listReportedContacts() {
+        return getReports().getConnectedNames();
+    }
+
+    @Override
     public List<PeerStatus> getPeerStatuses() {
         return peers.getDirectory().getPeers().stream()
                 .filter(peer -> !peer.getName().equals(context.getServerName()))

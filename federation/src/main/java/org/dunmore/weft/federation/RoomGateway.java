@@ -86,6 +86,9 @@ public interface RoomGateway {
     /** Returns every other server that this one knows of. */
     List<PeerStatus> getPeerStatuses();
 
+    /** Returns the servers to which a chain of links leads, according to their status reports. */
+    Set<String> listReportedContacts();
+
     /** Returns the IDs of the files that {@code content} cites, and to which the event at {@code position} gives no verified right. */
     Set<String> listUnverifiedFiles(Room room, int position, byte[] content);
 

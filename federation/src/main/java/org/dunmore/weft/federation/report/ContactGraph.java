@@ -142,6 +142,10 @@ final class ContactGraph {
         return servers;
     }
 
+    Set<String> getConnectedNames() {
+        return Set.copyOf(connectedNames);
+    }
+
     private Set<String> findConnectedNames() {
         Map<Integer, List<Vertex>> verticesByHash = verticesByName.values().stream()
                 .filter(vertex -> store.findSigner(vertex.header) != null)

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.peer.Connection;
@@ -58,6 +59,11 @@ public final class ReportExchange {
     /** Returns the servers with a status report by their current key, including this one. */
     public Map<String, ReportedServer> getServersByName() {
         return graph.getServersByName();
+    }
+
+    /** Returns the servers to which a chain of links leads. */
+    public Set<String> getConnectedNames() {
+        return graph.getConnectedNames();
     }
 
     /** Returns false while every neighbor may have status reports that this server lacks. */

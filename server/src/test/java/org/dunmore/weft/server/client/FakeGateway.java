@@ -69,6 +69,7 @@ final class FakeGateway implements RoomGateway {
     boolean hasSilentPeers;
     CatchUpState catchUpState = CatchUpState.NONE;
     List<PeerStatus> peerStatuses = List.of();
+    Set<String> reportedContacts = Set.of();
     List<String> lastCandidateServers = List.of();
     BiFunction<String, byte[], byte[]> queryHandler;
 
@@ -81,6 +82,11 @@ final class FakeGateway implements RoomGateway {
 
     @Override
     public void fetchCitedFiles(Room room, int position, Set<String> fileIds, String userId) {}
+
+    @Override
+    public Set<String> listReportedContacts() {
+        return reportedContacts;
+    }
 
     @Override
     public List<PeerStatus> getPeerStatuses() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.Release;
@@ -20,6 +21,16 @@ class ReachabilityTest {
         assertThat(sampleOutages(1000)).containsEntry("b.test", 1000L);
         assertThat(sampleOutages(-1)).isEmpty();
         assertThat(sampleOutages(2000)).containsEntry("b.test", 2000L);
+    }
+
+    @Test
+    void reportedContactEndsTheOutageOfAFailedDialAndDatesTheNext() {
+        server.nowMillis += 60_000;
+        assertThat(sampleOutages(1000)).containsEntry("b.test", 1000L);
+        server.gateway.reportedContacts = Set.of("b.test");
+        assertThat(sampleOutages(1000)).isEmpty();
+        server.gateway.reportedContacts = Set.of();
+        assertThat(sampleOutages(1000)).containsEntry("b.test", server.nowMillis);
     }
 
     @ParameterizedTest

@@ -14,7 +14,7 @@ import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 
 /**
- * Combines connections, failed dials and the rooms' presence reports into one state for each other server. A peer
+ * Combines connections, failed dials, status reports and the rooms' presence reports into one state for each other server. A peer
  * without an address is never dialed, so only a room can report it unreachable. The start of each outage is stored, so
  * that it survives a restart.
  */
@@ -27,6 +27,9 @@ public final class Reachability {
     private final ServerContext context;
     private final JsonTable storedOutages;
     private final Map<String, Long> outageStartsByServer = new HashMap<>();
+
+    /** The wall-clock time of the last sample at which status reports showed a chain of links to each server. */
+    private final Map<String, Long> reportedContactMillisByServer = new HashMap<>();
 
     /** The servers with an outage from before the start, of which nothing has been observed since. */
     private final Set<String> unobservedServers;
@@ -61,15 +64,26 @@ public final class Reachability {
         }
         // Events travel only among a room's members, so contact in one room does not end an outage in another.
         reachable.removeAll(unreachableSince.keySet());
+        Set<String> reportedServers = context.gateway().listReportedContacts();
         for (PeerStatus peer : context.gateway().getPeerStatuses()) {
             if (peer.connected() || peer.roundTripMillis() >= 0) {
                 unobservedServers.remove(peer.name());
             }
             if (peer.connected()) {
                 connected.add(peer.name());
+            } else if (reportedServers.contains(peer.name())) {
+                // Without a shared room, no further dial replaces a failed one.
+                reportedContactMillisByServer.put(peer.name(), context.time().getWallMillis());
+                if (!unreachableSince.containsKey(peer.name())) {
+                    reachable.add(peer.name());
+                }
             } else if (peer.unreachableSinceMillis() >= 0) {
                 // Dials may have failed long before the last relayed contact, so a room's time takes precedence.
-                unreachableSince.putIfAbsent(peer.name(), peer.unreachableSinceMillis());
+                unreachableSince.putIfAbsent(
+                        peer.name(),
+                        Math.max(
+                                peer.unreachableSinceMillis(),
+                                reportedContactMillisByServer.getOrDefault(peer.name(), 0L)));
             }
         }
         reachable.addAll(connected);
@@ -113,7 +127,7 @@ public final class Reachability {
     /**
      * The other servers at one time. A server in neither collection shares no room and has not failed a dial.
      *
-     * @param reachable the servers that are connected, or in contact through other members in every shared room
+     * @param reachable the servers that are connected, or in contact through other members in every shared room, or else by status reports
      * @param unreachableSince the wall-clock time at which each outage was first observed
      */
     public record Sample(Set<String> reachable, Map<String, Long> unreachableSince) {}
