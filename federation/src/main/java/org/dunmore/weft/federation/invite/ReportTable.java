@@ -55,7 +55,8 @@ public final class ReportTable {
                 decoder.accept(value);
             } catch (MalformedDataException e) {
                 ByteReader header = new ByteReader(value);
-                rows.add(new UnreadableRow(key, header.readTrustedString(), header.readLong(), e.getMessage()));
+                rows.add(new UnreadableRow(
+                        key, header.readTrustedString(), header.readLong(), String.valueOf(e.getMessage())));
             }
             return true;
         });
