@@ -210,7 +210,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 setup.time(),
                 committer);
         ClientApi clientApi = new ClientApi(context);
-        mediaApi = new MediaApi(context, node, clientApi::getView, newDriver, database::reportDamage);
+        mediaApi = new MediaApi(
+                context, node, clientApi::getView, clientApi::createMediaReader, newDriver, database::reportDamage);
         mediaApi.addRoutes(clientApi.getSessionRouter());
         HttpServer clientServer = new HttpServer(eventLoop, committer, clientApi.getRouter(), HttpLimits.DEFAULT);
         Router adminRouter = AdminApi.createRouter(new AdminContext(

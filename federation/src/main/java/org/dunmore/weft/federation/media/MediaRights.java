@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -36,6 +37,7 @@ final class MediaRights {
     private final Function<Room, RoomView> views;
     private final MediaFiles files;
     private final UncitedFiles uncitedFiles;
+    private BiPredicate<String, String> uploadsForUser = (_, _) -> false;
     private Consumer<MediaId> verificationListener = _ -> {};
     private BiPredicate<String, Room> isForgotten = (_, _) -> false;
 
@@ -55,22 +57,27 @@ final class MediaRights {
         return uncitedFiles;
     }
 
+    /** See {@link MediaService#setUploaderCheck}. */
+    void setUploaderCheck(BiPredicate<String, String> check) {
+        uploadsForUser = check;
+    }
+
     /** Sets the callback for when {@link #markVerified} has changed a citation of a file. */
     void setVerificationListener(Consumer<MediaId> listener) {
         verificationListener = listener;
     }
 
-    /** Returns whether {@code userId} is shown a citation that is or can be verified. */
-    boolean hasRight(MediaId id, String userId) {
-        List<Citation> citations = listShownCitations(id, userId);
+    /** Returns whether {@code reader} is shown a citation that is or can be verified. */
+    boolean hasRight(MediaId id, MediaReader reader) {
+        List<Citation> citations = listShownCitations(id, reader);
         return citations.stream().anyMatch(index::isVerified)
                 || citations.stream().limit(MAX_CANDIDATE_COUNT).anyMatch(this::tryVerify);
     }
 
-    /** Returns the best citation of each of a few rooms in which {@code userId} is shown one. Any may lead to the file. */
-    List<Citation> listCandidates(MediaId id, String userId) {
+    /** Returns the best citation of each of a few rooms in which {@code reader} is shown one. Any may lead to the file. */
+    List<Citation> listCandidates(MediaId id, MediaReader reader) {
         Set<Room> rooms = new HashSet<>();
-        return sortCitations(listShownCitations(id, userId).stream())
+        return sortCitations(listShownCitations(id, reader).stream())
                 .filter(citation -> rooms.add(citation.room()))
                 .limit(MAX_CANDIDATE_COUNT)
                 .toList();
@@ -105,7 +112,9 @@ final class MediaRights {
     }
 
     boolean isByUploader(Citation citation) {
-        return citation.getSender().equals(files.findUploader(citation.mediaId()));
+        String uploader = files.findUploader(citation.mediaId());
+        return uploader != null
+                && (citation.getSender().equals(uploader) || uploadsForUser.test(uploader, citation.getSender()));
     }
 
     /** Returns false if the citation has been erased. */
@@ -135,6 +144,24 @@ final class MediaRights {
                         .findFirst()
                         .orElse(citation)
                 : citation;
+    }
+
+    private List<Citation> listShownCitations(MediaId id, MediaReader reader) {
+        List<Citation> citations = listShownCitations(id, reader.userId());
+        Function<Room, IntPredicate> serviceFilters = reader.serviceFilters();
+        if (serviceFilters == null) {
+            return citations;
+        }
+        Stream<Citation> receivedCitations = index.streamRooms(id).flatMap(room -> {
+            IntPredicate isReceived = serviceFilters.apply(room);
+            return index.streamCitations(
+                    id,
+                    room,
+                    IntStream.of(0),
+                    room.getLength(),
+                    citation -> isReceived.test(citation.position()) && isShown(citation));
+        });
+        return Stream.concat(citations.stream(), receivedCitations).distinct().toList();
     }
 
     private List<Citation> listShownCitations(MediaId id, String userId) {

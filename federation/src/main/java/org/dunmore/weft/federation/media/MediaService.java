@@ -129,12 +129,13 @@ public final class MediaService {
      * with the error of {@link MediaFiles} if this server cannot store it.
      */
     public CompletableFuture<Optional<MediaManifest>> openFile(MediaId id, String userId, long timeoutMillis) {
-        return openFile(context.node().getServerName(), id, userId, timeoutMillis);
+        return openFile(context.node().getServerName(), id, new MediaReader(userId, null), timeoutMillis);
     }
 
     /** Also asks {@code originName}, the server of the file's URI, which supplies an uncited upload to whoever names it. */
     public CompletableFuture<Optional<MediaManifest>> openFile(
-            String originName, MediaId id, String userId, long timeoutMillis) {
+            String originName, MediaId id, MediaReader reader, long timeoutMillis) {
+        String userId = reader.userId();
         return context.files().findManifest(id).thenCompose(manifest -> {
             String uploader = context.files().findUploader(id);
             boolean erased = deferredDeletions.contains(id) && !isCited(id);
@@ -142,13 +143,13 @@ public final class MediaService {
             MediaMessage.Status uploadStatus = uncitedFiles.getUploadStatus(id);
             if (manifest.isPresent()
                     && ((isUploader && !erased)
-                            || context.rights().hasRight(id, userId)
+                            || context.rights().hasRight(id, reader)
                             || uploadStatus == MediaMessage.Status.AVAILABLE
                             || uncitedFiles.hasGrant(id))) {
                 return completedFuture(manifest);
             }
             // No peer can know better than this server whether a local sender could read the file.
-            List<Citation> candidates = context.rights().listCandidates(id, userId).stream()
+            List<Citation> candidates = context.rights().listCandidates(id, reader).stream()
                     .filter(citation -> uploader == null
                             || manifest.isEmpty()
                             || !citation.getSenderServer().equals(context.node().getServerName()))
@@ -186,7 +187,7 @@ public final class MediaService {
                 }
                 return fetchById.state() == Future.State.SUCCESS && fetchById.resultNow()
                         ? context.files().findManifest(id)
-                        : openFile(originName, id, userId, deadline - context.getNow());
+                        : openFile(originName, id, reader, deadline - context.getNow());
             });
         });
     }
@@ -209,6 +210,11 @@ public final class MediaService {
     /** Sets the test of whether a user has forgotten a room, whose events then give that user no right to a file. */
     public void setForgottenCheck(BiPredicate<String, Room> check) {
         context.rights().setForgottenCheck(check);
+    }
+
+    /** Sets the test of whether its first user uploads files on behalf of its second, as the sender of a service does. */
+    public void setUploaderCheck(BiPredicate<String, String> check) {
+        context.rights().setUploaderCheck(check);
     }
 
     /** Sets the callback for an event that cites an upload of this server. It runs during the append. */

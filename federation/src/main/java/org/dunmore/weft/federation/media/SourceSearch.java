@@ -169,6 +169,12 @@ final class SourceSearch {
         boolean delegated = false;
         boolean awaitsReply = false;
         for (Attempt attempt : attempts.values()) {
+            // Two requests have crossed, and each server waits for the other.
+            if (attempt.pending && attempt.role == Role.DELEGATE && requesterNames.contains(attempt.peer.getName())) {
+                attempt.pending = false;
+                attempt.hopLimit = 0;
+                attempt.backoff.recordFailure(now);
+            }
             continueAttempt(attempt, now);
             delegated |= attempt.pending;
             awaitsReply |= !attempt.pending
@@ -189,6 +195,10 @@ final class SourceSearch {
         pathSearchDue = now - storageFailureMillis >= MAX_PATH_SEARCH_INTERVAL_MILLIS
                 && pathBackoff.getEndMillis() <= now
                 && orderedSources.stream().noneMatch(this::precedesPathSearch);
+        // A delegate that asks this server has no path of its own, and the other delegates wait for it.
+        boolean isSitePath = orderedSources.stream()
+                .anyMatch(source -> source.role() == Role.DELEGATE
+                        && requesterNames.contains(source.peer().getName()));
         for (Source source : orderedSources) {
             Attempt attempt = attempts.computeIfAbsent(source.peer(), _ -> new Attempt(source));
             attempt.updateRole(source.role());
@@ -205,8 +215,11 @@ final class SourceSearch {
             }
             if (transfers.tryAcquireLink(source.peer())) {
                 attempt.urgent = source.role().fetches && !(delegated && source.role() == Role.DELEGATE);
-                attempt.hopLimit =
-                        attempt.urgent && !requesterNames.contains(source.peer().getName()) ? hopLimit : 0;
+                attempt.hopLimit = attempt.urgent
+                                && !requesterNames.contains(source.peer().getName())
+                                && !(isSitePath && source.role() == Role.DELEGATE)
+                        ? hopLimit
+                        : 0;
                 startAttempt(attempt, now);
             }
             return;

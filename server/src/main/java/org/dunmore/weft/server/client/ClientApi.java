@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client;
 import java.util.Map;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.media.MediaReader;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.Devices;
@@ -10,6 +11,7 @@ import org.dunmore.weft.server.client.account.LoginEndpoints;
 import org.dunmore.weft.server.client.account.RegistrationEndpoints;
 import org.dunmore.weft.server.client.account.RegistrationTokens;
 import org.dunmore.weft.server.client.account.ServiceSessions;
+import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.appservice.ServiceAliases;
 import org.dunmore.weft.server.client.appservice.ServiceApi;
@@ -46,6 +48,7 @@ import org.dunmore.weft.server.client.userdata.Filters;
 import org.dunmore.weft.server.client.userdata.PushRuleEndpoints;
 import org.dunmore.weft.server.client.userdata.Receipts;
 import org.dunmore.weft.server.client.userdata.TypingUsers;
+import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
 
@@ -58,6 +61,7 @@ public final class ClientApi {
     private final MembershipEndpoints membershipEndpoints;
     private final TimelineApi timeline;
     private final Reachability reachability;
+    private final ServiceApi serviceApi;
     private final RoomUpgrades upgrades;
     private final RoomUsage roomUsage;
     private final RegistrationTokens registrationTokens;
@@ -162,7 +166,8 @@ public final class ClientApi {
                 timeline.getServices(),
                 timeline::getMessageIndex,
                 keys.getSyncExtension()::withholdsRoom);
-        new ServiceApi(context, serviceSessions, accounts, timeline, aliases::listAliases).addRoutes(routes);
+        serviceApi = new ServiceApi(context, serviceSessions, accounts, timeline, aliases::listAliases);
+        serviceApi.addRoutes(routes);
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability, receipts).addRoutes();
@@ -178,6 +183,12 @@ public final class ClientApi {
 
     public RoomView getView(Room room) {
         return timeline.getView(room);
+    }
+
+    public MediaReader createMediaReader(Session session) {
+        ApplicationService service = session.service();
+        return new MediaReader(
+                session.userId(), service == null ? null : room -> serviceApi.createFilter(service, room));
     }
 
     public SessionRouter getSessionRouter() {

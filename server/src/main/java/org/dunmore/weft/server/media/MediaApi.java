@@ -13,6 +13,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.media.MediaManifest;
+import org.dunmore.weft.federation.media.MediaReader;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.media.MediaTooLargeException;
 import org.dunmore.weft.federation.recovery.DamageReport;
@@ -42,14 +43,17 @@ public final class MediaApi implements AutoCloseable {
     private final Uploads uploads;
     private final UploadArchiver archiver;
     private final Thumbnails thumbnails;
+    private final Function<Session, MediaReader> readers;
 
     public MediaApi(
             ServerContext context,
             Node node,
             Function<Room, RoomView> views,
+            Function<Session, MediaReader> readers,
             ProtocolDriver driver,
             Consumer<DamageReport> damageReporter) {
         this.context = context;
+        this.readers = readers;
         Executor completionExecutor = completion -> context.eventLoop().execute(() -> {
             completion.run();
             driver.requestPoll();
@@ -63,6 +67,10 @@ public final class MediaApi implements AutoCloseable {
         UploadLedger ledger = new UploadLedger(context.store(), context.config().media());
         store = new MediaStore(directory, context.config().media(), ledger, fileWorker, damageReporter);
         service = node.startMedia(store, views, driver::measureRoundTripMillis);
+        service.setUploaderCheck((uploader, userId) -> context.config().client().applicationServices().stream()
+                .anyMatch(application -> uploader.equals(application.getSenderId(context.serverName()))
+                        && application.ownsUser(userId, context.serverName())
+                        && application.users().reservesId(userId)));
         uploads = new Uploads(context, directory, ledger, uploadWorker);
         service.setRecoveryCheck(id -> !uploads.isUploadedSinceStart(id) && mayLackCitations());
         thumbnails = new Thumbnails(store, thumbnailWorker);
@@ -165,7 +173,7 @@ public final class MediaApi implements AutoCloseable {
                 .thenCompose(_ -> service.openFile(
                         request.getPathParameter("serverName"),
                         id,
-                        session.userId(),
+                        readers.apply(session),
                         Math.max(0, deadlineMillis - context.time().getMonotonicMillis())))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure.getCause() instanceof MediaTooLargeException cause

@@ -79,6 +79,21 @@ class ResumedSyncTest {
         assertThat(readRoom(filter).path("timeline").findValuesAsString("body")).isEmpty();
     }
 
+    @Test
+    void countFollowsTheNumberOfMembers() {
+        User cy = server.registerUser("cy");
+        cy.joinRoom(roomId).assertOk();
+        bo.put("/pushrules/global/underride/.m.rule.message/actions", "{'actions':[]}")
+                .assertOk();
+        amal.sendText(roomId, "order").assertOk();
+        readRoom("");
+
+        cy.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+
+        assertThat(readRoom("").at("/unread_notifications/notification_count").intValue(0))
+                .isEqualTo(1);
+    }
+
     private JsonNode readRoom(String query) {
         JsonNode response = bo.get("/sync?since=" + token + query).assertOk();
         token = response.get("next_batch").stringValue();

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.appservice;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.net.http.HttpResponse;
 import java.util.HashMap;
@@ -9,12 +10,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
@@ -32,6 +37,8 @@ import org.dunmore.weft.server.http.Response;
 public final class ServiceApi {
     private final ServerContext context;
     private final ServiceSessions sessions;
+    private final TimelineApi timeline;
+    private final Map<ApplicationService, EventSelector> selectors = new HashMap<>();
     private final Map<ApplicationService, TransactionSender> senders = new HashMap<>();
 
     /** {@code aliasFinder} returns this server's aliases of a room. */
@@ -43,15 +50,27 @@ public final class ServiceApi {
             Function<RoomId, List<String>> aliasFinder) {
         this.context = context;
         this.sessions = sessions;
+        this.timeline = timeline;
         for (ApplicationService service : context.config().client().applicationServices()) {
+            EventSelector selector = new EventSelector(context, service, aliasFinder, timeline::getView);
+            selectors.put(service, selector);
             if (service.url() != null) {
-                startSender(
-                        service,
-                        accounts,
-                        timeline,
-                        new EventSelector(context, service, aliasFinder, timeline::getView));
+                startSender(service, accounts, selector);
             }
         }
+    }
+
+    /** Returns the test for the positions of the events that concern {@code service}. It is valid until the next append. */
+    public IntPredicate createFilter(ApplicationService service, Room room) {
+        BiPredicate<StoredEvent, EventBody> filter =
+                requireNonNull(selectors.get(service)).createFilter(room);
+        int expiredEndPosition = timeline.getView(room).getAccess("").getExpiredEndPosition();
+        return position -> {
+            StoredEvent event = room.getEvent(position);
+            return filter != null
+                    && (position >= expiredEndPosition || event.isState())
+                    && filter.test(event, event.getLocalBody());
+        };
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -62,8 +81,7 @@ public final class ServiceApi {
                         routes.wrapHandler((request, _) -> pingService(request)));
     }
 
-    private void startSender(
-            ApplicationService service, Accounts accounts, TimelineApi timeline, EventSelector selector) {
+    private void startSender(ApplicationService service, Accounts accounts, EventSelector selector) {
         InviteTransactions invites = new InviteTransactions(context);
         RoomTransactions rooms = new RoomTransactions(context, service, timeline, selector, invites);
         TransactionSender sender = new TransactionSender(

@@ -170,7 +170,10 @@ sealed interface PushCondition {
 
         @Override
         public boolean matchesEvent(PushEvent event, @Nullable String userId) {
-            int count = event.countMembers();
+            return includesCount(event.countMembers());
+        }
+
+        boolean includesCount(int count) {
             return count >= minCount && count <= maxCount;
         }
     }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.push;
 
 import java.util.List;
+import org.dunmore.weft.core.graph.Room;
 import org.jspecify.annotations.Nullable;
 
 /** The push rules of one user that can match in one room, in the order of their priority. */
@@ -27,6 +28,18 @@ public final class RoomRules {
 
     public boolean hasSameRules(RoomRules other) {
         return rules.equals(other.rules);
+    }
+
+    /** Returns the result of each condition on the number of members, if these can change a count. */
+    public List<Boolean> testMemberCounts(Room room) {
+        return mode != Mode.CUSTOM
+                ? List.of()
+                : rules.stream()
+                        .flatMap(rule -> rule.conditions().stream())
+                        .filter(PushCondition.MemberCount.class::isInstance)
+                        .map(condition -> ((PushCondition.MemberCount) condition)
+                                .includesCount(room.getServers().countJoinedUsers()))
+                        .toList();
     }
 
     /** Applies the first matching rule. A null {@code userId} stands for any user outside {@link PushRules#streamNamedUsers}. */

@@ -29,6 +29,7 @@ public final class UnreadCount {
 
     private final List<ReadMarker> markers;
     private final RoomRules rules;
+    private final List<Boolean> memberCountResults;
     private final int joinPosition;
     private final List<Integer> answeredPositions;
     private final int expiredEndPosition;
@@ -73,6 +74,7 @@ public final class UnreadCount {
                 .userData()
                 .getPushRules(reader.viewer().userId())
                 .selectForRoom(reader.getRoom().getId());
+        memberCountResults = rules.testMemberCounts(reader.getRoom());
         StateEvent join = requireNonNull(reader.access().findLatestJoin());
         joinPosition = Memberships.findUnreadStartPosition(reader.view(), join);
         answeredPositions = reader.view().listAnsweredPositions(join);
@@ -90,6 +92,7 @@ public final class UnreadCount {
                 && previous.joinPosition == joinPosition
                 && previous.expiredEndPosition == expiredEndPosition
                 && previous.rules.hasSameRules(rules)
+                && previous.memberCountResults.equals(memberCountResults)
                 && previous.sealHash == sealHash
                 && previous.restoredCount == restoredCount) {
             readEndPosition = Math.max(readEndPosition, previous.readEndPosition);
