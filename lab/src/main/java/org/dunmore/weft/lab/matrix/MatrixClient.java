@@ -58,13 +58,14 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
         return new MatrixClient(other, userId, accessToken);
     }
 
-    /** Returns whether the server knows the access token. */
+    /** Returns whether the server knows the access token. It answers 503 for an unknown one that a replica may still return. */
     public CompletableFuture<Boolean> checkLogin() {
         return getBytes("/account/whoami")
                 .thenApply(_ -> true)
-                .exceptionallyCompose(failure -> HttpStatusException.getStatus(failure) == 401
-                        ? CompletableFuture.completedFuture(false)
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure ->
+                        HttpStatusException.getStatus(failure) == 401 || HttpStatusException.getStatus(failure) == 503
+                                ? CompletableFuture.completedFuture(false)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** Creates a public room with shared history and returns its ID. A null {@code version} selects the default. */

@@ -44,7 +44,8 @@ final class AdminClient implements AutoCloseable {
         try {
             openResponse(server, createRequest(server, "/users/reset_password").POST(body))
                     .close();
-        } catch (FileNotFoundException _) {
+        } catch (IOException _) {
+            // An unknown account gets 404, or 503 while a replica may still return it.
             openResponse(server, createRequest(server, "/users").POST(body)).close();
         }
     }

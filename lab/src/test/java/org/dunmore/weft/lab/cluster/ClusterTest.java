@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -65,8 +66,14 @@ class ClusterTest {
             cluster.wipeDisks(SERVER);
             assertThat(cluster.describeCrashes()).isEmpty();
             cluster.startServers(SERVER);
-            // Until an empty server has a user, a replica may still return the login.
+            // Until the operator accepts the loss, a replica may still return the login and the account.
             assertThatThrownBy(client.getEvent(roomId, earlyId)::join).hasMessageContaining("WEFT_CATCHING_UP");
+            assertThatThrownBy(MatrixClient.registerUser(endpoint, "sender", null)::join)
+                    .hasMessageContaining("WEFT_CATCHING_UP");
+            ServerEndpoint server = cluster.getServers().getFirst();
+            new HttpEndpoint(eventLoops, server.adminUrl(), 1)
+                    .sendRequest(HttpMethod.POST, "/_weft/admin/v1/data_loss/accept", server.adminToken(), new byte[0])
+                    .join();
             var _ = MatrixClient.registerUser(endpoint, "sender", null).join();
             assertThatThrownBy(client.getEvent(roomId, earlyId)::join).hasMessageContaining("M_UNKNOWN_TOKEN");
         }
