@@ -23,6 +23,7 @@ import org.dunmore.weft.federation.archive.EvictionReport;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 0 is rebuilt without one segment of a room whose other member, server 1, is gone. Servers 2 and 3 are its archives. */
 class FinalGapTest {
@@ -82,6 +83,19 @@ class FinalGapTest {
         assertThat(fixture.getRoom(0).getRestrictions().isEmpty()).isTrue();
         assertThat(DamageReport.countReports(getDisk(), DamageReport.Outcome.LOST))
                 .isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the server writes no join in a user's name", withExceptions = AssertionError.class)
+    void messageOfAUserWithADestroyedJoinIsSentAgain() {
+        SimulatedUser latecomer = server.getUser("latecomer");
+        simulation.awaitResult(latecomer.joinRoom(fixture.roomId()));
+        fillDestroyedSegment();
+        sendText(latecomer, "local");
+
+        rebuildWithFinalGap();
+
+        assertThat(listTexts()).contains("local");
     }
 
     @Test

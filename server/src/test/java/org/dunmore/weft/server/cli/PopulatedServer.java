@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.config.ConfigException;
@@ -184,7 +183,7 @@ final class PopulatedServer {
                         "session_data",
                         Map.of("key", "a")));
         addReads(alice, "/room_keys/version");
-        Supplier<JsonNode> send = () -> carol.sendRequest(
+        Runnable send = () -> carol.sendRequest(
                 "PUT",
                 "/sendToDevice/org.example/1",
                 Map.of(
@@ -194,9 +193,9 @@ final class PopulatedServer {
                                 Map.of(deviceId, Map.of("number", 1)),
                                 "@bob:south",
                                 Map.of("*", Map.of("number", 2)))));
-        send.get();
+        send.run();
         diskQueries.put("repeated sendToDevice", () -> {
-            send.get();
+            send.run();
             return alice.get("/sync").path("to_device");
         });
     }
