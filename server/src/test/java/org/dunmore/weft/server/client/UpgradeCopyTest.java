@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
@@ -169,8 +170,20 @@ class UpgradeCopyTest extends UpgradeFixture {
 
     @Test
     void closingTheOldRoomCancelsNoConcurrentRedaction() {
+        assertRedactionOutlastsUpgrade(25);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the frozen resolver also reads the raised events_default for a concurrent redaction",
+            withExceptions = AssertionError.class)
+    void closingARoomWhereEverybodyMayRedactCancelsNoRedaction() {
+        assertRedactionOutlastsUpgrade(0);
+    }
+
+    private void assertRedactionOutlastsUpgrade(int redactLevel) {
         ObjectNode levels = (ObjectNode) getState(creator, roomId, EventTypes.POWER_LEVELS);
-        levels.put("redact", 25).withObjectProperty("users").put(moderator.id, 25);
+        levels.put("redact", redactLevel).withObjectProperty("users").put(moderator.id, redactLevel);
         putState(creator, roomId, EventTypes.POWER_LEVELS, levels.toString());
         String eventId = member.sendText(roomId, "secret").getString("event_id");
         federation.splitOff(east);
@@ -178,8 +191,8 @@ class UpgradeCopyTest extends UpgradeFixture {
         upgradeRoom(creator, roomId);
         federation.healSplit();
 
-        assertThat(RoomUpgradeTest.listBodies(member, roomId)).doesNotContain("secret");
         member.sendText(roomId, "closed").assertError(403, "M_FORBIDDEN");
+        assertThat(RoomUpgradeTest.listBodies(member, roomId)).doesNotContain("secret");
     }
 
     /** Stores the row with which the node, which these servers lack, records that this release has seen a policy of the room. */

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RandomUpgradesTest.listJoinedRooms;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
@@ -159,6 +160,22 @@ class UpgradeMergeTest extends UpgradeFixture {
         creator.changeMembership(newId, "unban", member.id).assertOk();
         federation.awaitQuiescence();
         awaitMembership(newId, member, "leave");
+    }
+
+    @Test
+    @ExpectedToFail(value = "notices cover only the merges within one room", withExceptions = AssertionError.class)
+    void senderOfARefusedChangeGetsANotice() {
+        String roomId = createRoom(DEFAULT_VERSION, 150);
+        federation.splitOff(east);
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        setLevel(creator, newId, moderator, 0);
+        federation.healSplit();
+        awaitMembership(newId, moderator, "join");
+        federation.awaitQuiescence();
+
+        assertThat(listJoinedRooms(moderator).stream().flatMap(id -> RoomUpgradeTest.listBodies(moderator, id).stream()))
+                .anyMatch(body -> body.contains("Your ban of " + member.id));
     }
 
     @Test

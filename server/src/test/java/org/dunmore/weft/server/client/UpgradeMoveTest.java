@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
@@ -118,6 +119,17 @@ class UpgradeMoveTest extends UpgradeFixture {
             server.gateway.mayLackRows = false;
             server.gateway.completionListeners.forEach(Runnable::run);
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "the invite to the old room stays beside its copy", withExceptions = AssertionError.class)
+    void inviteeIsShownOneInvite() {
+        creator.changeMembership(roomId, "invite", guest.id).assertOk();
+        String newId = upgradeAndMove(roomId);
+        federation.awaitQuiescence();
+
+        assertThat(guest.get("/sync").assertOk().at("/rooms/invite").propertyNames())
+                .containsExactly(newId);
     }
 
     @Test
