@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RandomUpgradesTest.listJoinedRooms;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -174,7 +174,8 @@ class UpgradeMergeTest extends UpgradeFixture {
         awaitMembership(newId, moderator, "join");
         federation.awaitQuiescence();
 
-        assertThat(listJoinedRooms(moderator).stream().flatMap(id -> RoomUpgradeTest.listBodies(moderator, id).stream()))
+        assertThat(listJoinedRooms(moderator).stream()
+                        .flatMap(id -> RoomUpgradeTest.listBodies(moderator, id).stream()))
                 .anyMatch(body -> body.contains("Your ban of " + member.id));
     }
 

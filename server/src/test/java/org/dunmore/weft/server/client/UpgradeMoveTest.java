@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
@@ -8,6 +7,7 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 import java.util.List;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A move to a replacement continues the membership of the old room, once. */

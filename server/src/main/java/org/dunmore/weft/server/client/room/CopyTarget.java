@@ -71,9 +71,9 @@ final class CopyTarget {
         if (entry != null) {
             return Objects.equals(original.level(), copy.selectEntry(entry).level());
         }
-        return original.event().getMembership() != Membership.NONE
-                        || original.event().getType().equals(EventTypes.SEAL)
-                ? copy.isBanOrSeal() == original.isBanOrSeal() && copy.admitsUser() == original.admitsUser()
+        return (original.event().getMembership() != Membership.NONE
+                        || original.event().getType().equals(EventTypes.SEAL))
+                ? (copy.isBanOrSeal() == original.isBanOrSeal() && copy.admitsUser() == original.admitsUser())
                 : Contents.redactContent(copy.getBody()).equals(Contents.redactContent(original.getBody()));
     }
 }
