@@ -118,6 +118,7 @@ public enum Table {
     LATE_ARRIVALS(0x5F, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     ROOM_CHANGES(0x60, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     TOKEN_SECTIONS(0x61, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
+    REFUSED_POSITIONS(0x67, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     TOKEN_SECTION_QUEUE(0x62, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     MESSAGE_BLOCKS(0x63, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     OUTAGES(0x64, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),

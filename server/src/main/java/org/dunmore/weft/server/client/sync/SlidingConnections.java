@@ -30,6 +30,7 @@ final class SlidingConnections {
     private static final String NO_POSITION = "";
 
     private final SyncTokens tokens;
+    private final RefusedPositions refusedPositions;
     private final SequencedSet<Connection> connectionsByLastUse = new LinkedHashSet<>();
     private final Map<String, SequencedMap<Key, Connection>> connectionsByUser = new HashMap<>();
     private long byteCount;
@@ -49,7 +50,8 @@ final class SlidingConnections {
         }
     }
 
-    SlidingConnections(SyncTokens tokens) {
+    SlidingConnections(SyncTokens tokens, RefusedPositions refusedPositions) {
+        this.refusedPositions = refusedPositions;
         this.tokens = tokens;
     }
 
@@ -62,7 +64,11 @@ final class SlidingConnections {
                 .findAny()
                 .orElse(null);
         connection.snapshots.clear();
-        connection.snapshots.add(snapshot != null ? snapshot : createSnapshot(NO_POSITION, recoverState(viewer, text)));
+        if (snapshot != null && !text.isEmpty()) {
+            refusedPositions.deletePosition(viewer, connectionId);
+        }
+        connection.snapshots.add(
+                snapshot != null ? snapshot : createSnapshot(NO_POSITION, recoverState(viewer, connectionId, text)));
         enforceLimits(connection);
         if (snapshot == null && !text.isEmpty()) {
             throw new MatrixException(
@@ -84,14 +90,22 @@ final class SlidingConnections {
         return position;
     }
 
-    private SlidingState recoverState(Viewer viewer, String position) {
+    private SlidingState recoverState(Viewer viewer, String connectionId, String requestedPosition) {
+        String position =
+                requestedPosition.isEmpty() ? refusedPositions.findPosition(viewer, connectionId) : requestedPosition;
+        if (position.isEmpty()) {
+            return SlidingState.INITIAL;
+        }
+        SyncToken token;
         try {
-            return position.isEmpty()
-                    ? SlidingState.INITIAL
-                    : SlidingState.fromExpiredToken(tokens.parseToken(position, viewer, "pos"));
+            token = tokens.parseToken(position, viewer, "pos");
         } catch (MatrixException _) {
             return SlidingState.INITIAL;
         }
+        if (!requestedPosition.isEmpty()) {
+            refusedPositions.putPosition(viewer, connectionId, position);
+        }
+        return SlidingState.fromExpiredToken(token);
     }
 
     private static Snapshot createSnapshot(String position, SlidingState state) {

@@ -44,12 +44,12 @@ final class SyncEndpoint {
     private SyncExtension extension = (_, _) -> new SyncExtension.Update("", new byte[0], false);
     private long unfinishedBytes;
 
-    SyncEndpoint(SyncServices services, ResponseBatcher batcher, TimeSource time) {
+    SyncEndpoint(SyncServices services, RefusedPositions refusedPositions, ResponseBatcher batcher, TimeSource time) {
         this.batcher = batcher;
         this.time = time;
         this.services = services;
         bumpEvents = new BumpEvents(services.timeline().rooms());
-        connections = new SlidingConnections(services.tokens());
+        connections = new SlidingConnections(services.tokens(), refusedPositions);
     }
 
     void setExtension(SyncExtension value) {

@@ -85,7 +85,7 @@ public final class TimelineApi {
         context.feed()
                 .addLiveListener(room ->
                         batcher.recordEvent(room.getEvent(room.getLength() - 1).getTimestamp()));
-        sync = new SyncEndpoint(syncServices, batcher, context.time());
+        sync = new SyncEndpoint(syncServices, new RefusedPositions(context.store()), batcher, context.time());
 
         AutoSealer.startPolling(context, services.views());
         RevocationRepairer.startRepairs(context, views);

@@ -41,4 +41,20 @@ class SlidingRoomTest extends TwoServerRoom {
 
         assertThat(client.syncOnce().has("txn_id")).isFalse();
     }
+
+    @Test
+    void redactionOutlastsARestartBetweenTheRefusalAndTheNextRequest() {
+        EventId secretId = creator.sendText(room, "secret");
+        client.catchUp();
+        creator.redactEvent(room, secretId);
+        creator.sendTexts(room, "m", 3);
+        west.restartServer(west.copyStore());
+        client.startRequest(0).resultNow().assertError(400, "M_UNKNOWN_POS");
+        client.position = "";
+        west.restartServer(west.copyStore());
+
+        client.catchUp();
+
+        assertThat(client.getTexts(room)).containsExactly("", "m0", "m1", "m2");
+    }
 }
