@@ -55,6 +55,8 @@ public final class Router {
                 != null) {
             throw new IllegalArgumentException("duplicate route " + method + " " + pattern);
         }
+        // The record check reads these lines, and fails if it calls no such route.
+        LOG.debug("added the route {} {}", method, pattern);
         return this;
     }
 

@@ -1,0 +1,163 @@
+"""A lab cluster: its processes, network, data directories and admin API."""
+
+from __future__ import annotations
+
+import functools
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any, Iterable
+
+from connection import ADMIN_PREFIX, CLIENT_PREFIX, Connection, Json
+
+PASSWORD = "record-check-password"
+CHECKOUT = Path(__file__).resolve().parent.parent
+# Makes each server log its routes.
+JAVA_OPTIONS = "-Dorg.slf4j.simpleLogger.log.org.dunmore.weft.server.http.Router=debug"
+
+
+class Cluster:
+    """A lab cluster in a new temporary directory. Leaving the context stops it and deletes the directory."""
+
+    def __init__(self, server_count: int) -> None:
+        self.server_count = server_count
+        self.directory = Path(tempfile.mkdtemp(prefix="weft-record-"))
+        self.servers: list[Json] = []
+
+    def __enter__(self) -> Cluster:
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+        try:
+            self.run_command("up", "--servers", str(self.server_count))
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        call_weft("cluster", "down", "--dir", str(self.directory))
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+    def run_command(self, command: str, *arguments: str) -> None:
+        run_weft("cluster", command, "--dir", str(self.directory), *arguments)
+        self.servers = json.loads((self.directory / "cluster.json").read_text())["servers"]
+
+    def cut_network(self, *groups: Iterable[int], is_one_way: bool = False) -> None:
+        self.run_command("cut", *(["--one-way"] if is_one_way else []), *map(format_indexes, groups))
+
+    def connect_admin(self, index: int) -> Connection:
+        return Connection(self.servers[index]["admin_url"], ADMIN_PREFIX, self.servers[index]["admin_token"])
+
+    def connect_client(self, index: int, token: str = "") -> Connection:
+        return Connection(self.servers[index]["client_url"], CLIENT_PREFIX, token)
+
+    def create_session(self, index: int, username: str, device_id: str = "DEVICE") -> Connection:
+        """Creates the account unless it exists, and logs in. The token is empty if the login fails."""
+        self.connect_admin(index).send_request("POST", "/users", {"username": username, "password": PASSWORD}, 10)
+        _, response = self.connect_client(index).send_request(
+            "POST",
+            "/login",
+            {
+                "type": "m.login.password",
+                "identifier": {"type": "m.id.user", "user": username},
+                "password": PASSWORD,
+                "device_id": device_id,
+            },
+            10,
+        )
+        return self.connect_client(index, response.get("access_token", ""))
+
+    def get_user_id(self, index: int, username: str) -> str:
+        return f"@{username}:{self.servers[index]['name']}"
+
+    def get_config_path(self, index: int) -> str:
+        return str(self.directory / f"servers/{index}/weft.toml")
+
+    def read_log(self, index: int) -> str:
+        return (self.directory / f"servers/{index}/server.log").read_text(errors="replace")
+
+    def create_backup(self, index: int) -> Path:
+        """Runs `weft backup` on the running server at index."""
+        path = self.directory / f"backup-{index}-{time.monotonic_ns()}"
+        run_weft("backup", "--config", self.get_config_path(index), str(path))
+        return path
+
+    def copy_disk(self, index: int) -> Path:
+        """Copies the data directory while the process is stopped by SIGSTOP, as a snapshot of a virtual disk would."""
+        path = self.directory / f"disk-{index}-{time.monotonic_ns()}"
+        os.kill(self.servers[index]["pid"], signal.SIGSTOP)
+        try:
+            time.sleep(0.2)
+            shutil.copytree(self.servers[index]["data_directory"], path)
+        finally:
+            os.kill(self.servers[index]["pid"], signal.SIGCONT)
+        return path
+
+    def replace_data(self, index: int, snapshot: Path | None) -> None:
+        """Restores snapshot on the killed server at index, or deletes its data directory if snapshot is None."""
+        if snapshot and snapshot.name.startswith("backup-"):
+            run_weft("restore", "--config", self.get_config_path(index), str(snapshot))
+            return
+        shutil.rmtree(self.servers[index]["data_directory"])
+        if snapshot:
+            shutil.copytree(snapshot, self.servers[index]["data_directory"])
+
+    def get_digests(self, room_id: str, indexes: Iterable[int]) -> dict[int, tuple[Any, ...]]:
+        digests: dict[int, tuple[Any, ...]] = {}
+        for index in indexes:
+            status, room = self.connect_admin(index).send_request("GET", f"/rooms/{room_id}", timeout=10)
+            digests[index] = (
+                status,
+                room.get("event_count"),
+                room.get("events_digest", "")[:12],
+                room.get("state_digest", "")[:12],
+            )
+        return digests
+
+    def read_export(self, room_id: str, index: int) -> list[bytes] | None:
+        status, data = self.connect_admin(index).send_request("GET", f"/rooms/{room_id}/export", timeout=60)
+        return [line for line in data.splitlines() if b'"event_id"' in line] if status == 200 else None
+
+
+@functools.cache
+def get_launcher() -> str:
+    """Builds at most once, so that an edit of the sources does not change the release within a run."""
+    release = os.environ.get("WEFT_RELEASE") or subprocess.check_output([CHECKOUT / "weft", "build"], text=True)
+    return f"{release.strip()}/weft"
+
+
+def call_weft(*arguments: str, input_text: str = "") -> subprocess.CompletedProcess[str]:
+    environment = os.environ | ({"JDK_JAVA_OPTIONS": JAVA_OPTIONS} if arguments[0] == "cluster" else {})
+    return subprocess.run(
+        [get_launcher(), *arguments],
+        input=input_text,
+        env=environment,
+        capture_output=True,
+        text=True,
+        check=False,
+        timeout=240,
+    )
+
+
+def run_weft(*arguments: str) -> str:
+    """Returns the output, and raises unless the exit status is 0."""
+    result = call_weft(*arguments)
+    if result.returncode:
+        raise RuntimeError(
+            f"weft {arguments} exited with {result.returncode}: {(result.stdout + result.stderr)[-1500:]}"
+        )
+    return result.stdout
+
+
+def parse_server_index(user_id: str) -> int:
+    return int(re.findall(r":s(\d+)\.", user_id)[0])
+
+
+def format_indexes(indexes: Iterable[int]) -> str:
+    return ",".join(map(str, sorted(indexes)))

@@ -1,0 +1,21 @@
+"""The feature workloads by name."""
+
+from __future__ import annotations
+
+
+from account_workload import AccountWorkload
+from mailbox_workload import MailboxWorkload
+from receipt_workload import ReceiptWorkload
+from retention_workload import RetentionWorkload
+from route_workload import RouteWorkload
+from upgrade_workload import UpgradeWorkload
+from workload import Workload
+
+WORKLOADS: dict[str, type[Workload]] = {
+    "accounts": AccountWorkload,
+    "mailbox": MailboxWorkload,
+    "receipts": ReceiptWorkload,
+    "upgrades": UpgradeWorkload,
+    "retention": RetentionWorkload,
+    "routes": RouteWorkload,
+}
