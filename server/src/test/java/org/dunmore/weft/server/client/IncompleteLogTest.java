@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that is restored from a backup with only the user amal, and whose server log has not returned. */
 @Timeout(120)
@@ -130,6 +131,20 @@ class IncompleteLogTest {
         ApiFixture.runOnLoop(() -> restored.gateway.recovery = new FinishedRecovery());
         assertThat(amal.readSync().at("/rooms/leave").has(lostRoomId)).isTrue();
         amal.user.get("/joined_rooms").assertBody("{'joined_rooms':['" + roomId + "']}");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a server that has reached no replica lists the rooms that it has",
+            withExceptions = AssertionError.class)
+    void roomListIsNotShortBeforeAnyReplicaHasAnswered() {
+        String lostRoomId = amal.user.createRoom("{}");
+        restoreBackup();
+
+        Reply reply = amal.user.get("/joined_rooms");
+
+        assertThat(reply.status() == 503 || reply.body().toString().contains(lostRoomId))
+                .isTrue();
     }
 
     /** The rows return in random order, with restarts between. Each response is the control's, or retryable. */
