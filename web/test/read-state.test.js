@@ -132,3 +132,31 @@ test("the Late tab opens with the newest arrivals, and reading all its entries c
   await page.locator("#late-list .text").first().waitFor();
   assert.equal((await readTexts(page, "#late-list"))[0], "report 105.");
 });
+
+test("after “Mark read”, only the messages that were on the screen are read, on both servers", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 1);
+  const roomId = await writer.createRoom("Skipped", reader);
+  await writer.sendNumbered(roomId, "order", 12);
+  await waitUntil("all have arrived", async () => (await reader.readBodies(roomId)).length === 12);
+  const page = await pages.openRoom(reader, "Skipped");
+  await waitUntilOnScreen(page, "order 12.");
+  await clickButton(page, "Mark read");
+  await waitForBadge(page, "");
+  await writer.sendText(roomId, "one more");
+  for (const user of [writer, reader]) {
+    await waitUntil("the last message is read", async () => (await user.fetchReaderCounts(roomId))[12] === 1);
+    assert.match((await user.fetchReaderCounts(roomId)).join(""), /^0{4,}1{3,}$/);
+  }
+});
+
+test("a jump from the first unread message to the newest does not read those between", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Jump", reader);
+  await writer.sendNumbered(roomId, "order", 40);
+  const page = await pages.openRoom(reader, "Jump");
+  await page.getByText("↑ 40 unread messages").click();
+  await waitUntilOnScreen(page, "order 1.");
+  await clickButton(page, "Newest");
+  await waitUntil("the last message is read", async () => (await writer.fetchReaderCounts(roomId))[39] === 1);
+  assert.deepEqual((await writer.fetchReaderCounts(roomId)).slice(10, 30), Array(20).fill(0));
+});

@@ -12,9 +12,9 @@ const MAX_TRACKED_MESSAGES = 20;
 const REQUEST_INTERVAL_MILLIS = 1000;
 
 /**
- * A room's unread messages. A receipt covers every earlier arrival, wherever it is in the history. So one is sent only
- * after all unread messages were readable on the screen, or, if there are at least MAX_TRACKED_MESSAGES, the first and
- * the newest. An edit needs a receipt too, although the server does not count it.
+ * A room's unread messages. A receipt covers every earlier arrival, wherever it is in the history. So a public one is
+ * sent for what was readable on the screen, after a private one for what the user skips, which the server then excludes.
+ * An edit needs a receipt too, although the server does not count it.
  */
 export class UnreadTracker {
   /** The server's count. */
@@ -33,8 +33,8 @@ export class UnreadTracker {
   /** @type {Map<string, MatrixEvent>} the messages after #readIndex that were readable on the screen */
   #seenEventsById = new Map();
   #readIndex = -1;
-  /** @type {Map<"m.read" | "m.read.private", string>} the event ID of each unconfirmed receipt, by its type */
-  #pendingReceipts = new Map();
+  /** @type {{type: "m.read" | "m.read.private", eventId: string}[]} the unconfirmed receipts, oldest first */
+  #pendingReceipts = [];
   #listTask = new Task(REQUEST_INTERVAL_MILLIS);
   #receiptTask = new Task(REQUEST_INTERVAL_MILLIS);
   #room;
@@ -89,7 +89,13 @@ export class UnreadTracker {
   /** Clears the count. Other users learn only of the messages that were on the screen. */
   markAllRead() {
     this.#confirmSeenPrefix();
-    this.#queueReceipt("m.read.private", this.lastArrival);
+    const lastUnseen = this.#findLastUnseen();
+    if (lastUnseen) this.#queueReceipt("m.read.private", toArrival(lastUnseen));
+    const { timeline } = this.#room;
+    const knowsRest =
+      this.#listTask.isCurrent() && (this.#hasAllMessages || (timeline.isCurrent() && !timeline.edges.f));
+    const hasSeenRest = knowsRest && (!lastUnseen || this.#seenEventsById.size > 0);
+    this.#queueReceipt(hasSeenRest ? "m.read" : "m.read.private", this.lastArrival);
     this.#hasAllMessages = true;
   }
 
@@ -117,9 +123,11 @@ export class UnreadTracker {
     }
     const isAtEnd = isTimeline && !timeline.anchor && !timeline.edges.f && visibleEvents.every(isReadable);
     const hasSeenBothEnds = !this.#hasAllMessages && isAtEnd && (!first || first !== firstUnseen);
-    if (hasSeenBothEnds || (!firstUnseen && (this.#hasAllMessages || this.#hasSeenCount()))) {
+    if (!firstUnseen && (this.#hasAllMessages || this.#hasSeenCount())) {
       this.#queueReceipt("m.read", this.lastArrival);
       this.#hasAllMessages = true;
+    } else if (hasSeenBothEnds) {
+      this.markAllRead();
     } else if (this.isBlocked) {
       this.#confirmSeenPrefix();
     }
@@ -128,12 +136,12 @@ export class UnreadTracker {
   sendPendingReceipt() {
     const [receipt] = this.#pendingReceipts;
     if (!receipt) return;
-    const [type, eventId] = receipt;
+    const { type, eventId } = receipt;
     this.#receiptTask.startIfDue(async () => {
       const path = encodePath`/rooms/${this.#room.id}/receipt/${type}/${eventId}`;
       // The receipt may be delayed. It must not cover later arrivals that precede its event in the history.
       await callApi("POST", path, { "org.dunmore.weft.arrival_order": true });
-      if (this.#pendingReceipts.get(type) === eventId) this.#pendingReceipts.delete(type);
+      this.#pendingReceipts = this.#pendingReceipts.filter((other) => other !== receipt);
     });
   }
 
@@ -160,12 +168,26 @@ export class UnreadTracker {
     return this.count > 0 && countOriginals(events) >= this.count;
   }
 
+  /** Returns the unseen message that arrived last. One outside the timeline's window is late, or arrived before it. */
+  #findLastUnseen() {
+    const { timeline, late } = this.#room;
+    const isListed = this.#hasAllMessages || this.#messages.length < MAX_TRACKED_MESSAGES;
+    const events = [...this.#messages, ...(isListed ? [] : [...timeline.events, ...(late.page?.events ?? [])])];
+    const unseenEvents = events.filter(
+      (event) => isMessage(event) && event.sender !== ownUserId && !isRedacted(event) && !this.#isSeen(event),
+    );
+    return [...unseenEvents, ...(isListed ? [] : timeline.events.slice(0, 1))]
+      .filter((event) => getArrivalIndex(event) > this.#readIndex)
+      .sort(compareArrivals)
+      .at(-1);
+  }
+
   /** Sends a public receipt for the messages that arrived before the first unseen one. */
   #confirmSeenPrefix() {
     if (!this.#hasAllMessages || !this.#listTask.isCurrent()) return;
-    const events = [...this.#messages].sort((a, b) => getArrivalIndex(a) - getArrivalIndex(b));
+    const events = [...this.#messages].sort(compareArrivals);
     const last = events[events.findIndex((event) => !this.#isSeen(event)) - 1];
-    if (last) this.#queueReceipt("m.read", { eventId: last.event_id, index: getArrivalIndex(last) });
+    if (last) this.#queueReceipt("m.read", toArrival(last));
   }
 
   /**
@@ -173,7 +195,8 @@ export class UnreadTracker {
    * @param {{eventId: string, index: number}} arrival
    */
   #queueReceipt(type, { eventId, index }) {
-    this.#pendingReceipts.set(type, eventId);
+    if (this.#pendingReceipts.at(-1)?.type === type) this.#pendingReceipts.pop();
+    this.#pendingReceipts.push({ type, eventId });
     this.#dropMessages(index);
     notifyChange();
   }
@@ -207,6 +230,19 @@ export class UnreadTracker {
     this.#hasAllMessages = isComplete && messages.length >= this.count;
     this.#dropMessages(this.#readIndex);
   }
+}
+
+/** @param {MatrixEvent} event */
+function toArrival(event) {
+  return { eventId: event.event_id, index: getArrivalIndex(event) };
+}
+
+/**
+ * @param {MatrixEvent} a
+ * @param {MatrixEvent} b
+ */
+function compareArrivals(a, b) {
+  return getArrivalIndex(a) - getArrivalIndex(b);
 }
 
 /** @param {MatrixEvent} event */

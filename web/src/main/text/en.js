@@ -114,7 +114,7 @@ export const ENGLISH = {
   readBy: "Read by {count}",
   unnamedReaders: "And {count} on other servers, which send no names in a room of this size.",
   readersHint:
-    "These people have viewed the chat up to this message. Those on an unreachable server appear when its link is back.",
+    "These people have had this message on their screen. Those on an unreachable server appear when its link is back.",
   hiddenBySeal: "Hidden: nobody else can see this message",
   youAreSealed: "A moderator has sealed you or your server. Your new messages in this room are hidden from everyone.",
   arrivedLate: "Arrived {duration} late",

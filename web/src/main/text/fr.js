@@ -123,7 +123,7 @@ export const FRENCH = {
   readBy: "Lu par {count}",
   unnamedReaders: "Et {count} sur d’autres serveurs, qui n’envoient pas de noms dans un salon de cette taille.",
   readersHint:
-    "Ces personnes ont affiché la discussion jusqu’à ce message. Celles d’un serveur injoignable apparaîtront au retour de sa liaison.",
+    "Ces personnes ont eu ce message à l’écran. Celles d’un serveur injoignable apparaîtront au retour de sa liaison.",
   hiddenBySeal: "Masqué : personne d’autre ne voit ce message",
   youAreSealed:
     "Un modérateur a masqué votre compte ou votre serveur. Personne ne voit vos nouveaux messages dans ce salon.",

@@ -191,11 +191,12 @@ public enum Table {
     ROOM_DELETION_TIMERS(0xDC, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     DELETED_MEMBERSHIPS(0xDD, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
 
-    // Read receipts between servers: 0xF4-0xF7
+    // Read receipts between servers: 0xF4-0xF7, 0xFE
     SIGNED_RECEIPTS(0xF4, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     UNAPPLIED_RECEIPTS(0xF5, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     READER_COUNTS(0xF6, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     OWN_RECEIPTS(0xF7, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.LISTENER),
+    READ_GAPS(0xFE, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
 
     // Media: 0x80-0x87, 0x9E-0x9F
     MEDIA_CITATIONS(0x80, Kind.SALVAGED, Restore.SALVAGE, RoomDeletion.SCAN),

@@ -37,8 +37,7 @@ public final class Memberships {
      */
     public static int findUnreadStartPosition(RoomView view, StateEvent firstJoin) {
         StateEvent replaced = firstJoin.getReplacedEvent();
-        boolean acceptsInvite = replaced != null && replaced.getMembership() == Membership.INVITE;
-        return Math.min(
-                view.getMembershipStartPosition(firstJoin), (acceptsInvite ? replaced : firstJoin).getPosition());
+        StateEvent start = replaced != null && replaced.getMembership() == Membership.INVITE ? replaced : firstJoin;
+        return Math.min(view.getMembershipStartPosition(firstJoin), start.getPosition());
     }
 }

@@ -13,6 +13,7 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What carol of north sees of the receipts of south's users. */
@@ -84,12 +85,47 @@ class RemoteReceiptTest extends FederationFixture {
                 .doesNotContain(northId);
     }
 
+    /** The last three receipts with a gap are signed while north is down, so it gets only the last. */
+    @Test
+    void dismissedMessagesAreNeverShownAsRead() throws Exception {
+        List<String> eventIds = IntStream.range(0, 11)
+                .mapToObj(index -> sendMessage(carol, Map.of("body", "order" + index)))
+                .toList();
+        awaitEqualRooms();
+        for (int index = 0; index < eventIds.size(); index++) {
+            sendArrivalReceipt(index % 2 == 0 ? "m.read" : "m.read.private", eventIds.get(index));
+            String eventId = eventIds.get(index);
+            if (index == 2 || index == 4) {
+                waitUntil(() -> countReaders(eventId) == 1);
+            }
+            if (index == 4) {
+                federation.stopServer("north");
+            }
+        }
+        federation.startServer("north");
+
+        waitUntil(() -> countReaders(eventIds.getLast()) == 1);
+        assertThat(eventIds.stream().map(this::countReaders)).containsExactly(1, 0, 1, 0, 1, 0, 0, 0, 1, 0, 1);
+    }
+
+    @Test
+    void messageThatIsConcurrentWithADismissalCanBeRead() throws Exception {
+        federation.stopServer("south");
+        String orderId = sendMessage(carol, Map.of("body", "order"));
+        federation.stopServer("north");
+        federation.startServer("south");
+        sendArrivalReceipt("m.read.private", sendMessage(bob, Map.of("body", "south")));
+        federation.startServer("north");
+        awaitEqualRooms();
+
+        sendArrivalReceipt("m.read", orderId);
+
+        waitUntil(() -> countReaders(orderId) == 1);
+    }
+
     @Test
     void largeRoomHasCountsWithoutNames() throws Exception {
-        List<JsonClient> readers = IntStream.range(0, ReceiptGate.MAX_NAMED_READERS)
-                .mapToObj(index -> federation.registerUser("south", "reader" + index))
-                .toList();
-        readers.forEach(reader -> TrainingRun.joinRoom(reader, roomId, "north"));
+        List<JsonClient> readers = joinLargeGroup();
         List<String> eventIds = IntStream.range(0, 8)
                 .mapToObj(index -> sendMessage(carol, Map.of("body", "order" + index)))
                 .toList();
@@ -101,6 +137,20 @@ class RemoteReceiptTest extends FederationFixture {
         waitUntil(() -> countReaders(eventIds.getFirst()) == 7);
         assertThat(eventIds.stream().map(this::countReaders)).containsExactly(7, 5, 5, 3, 3, 1, 1, 0);
         assertThat(getReaders(eventIds.getFirst()).path("user_ids")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the counts of a large room have no gaps", withExceptions = AssertionError.class)
+    void countOfALargeRoomOmitsADismissedMessage() throws Exception {
+        joinLargeGroup();
+        String dismissedId = sendMessage(carol, Map.of("body", "dismissed"));
+        String readId = sendMessage(carol, Map.of("body", "read"));
+        awaitEqualRooms();
+        sendArrivalReceipt("m.read.private", dismissedId);
+        sendArrivalReceipt("m.read", readId);
+
+        waitUntil(() -> countReaders(readId) == 1);
+        assertThat(countReaders(dismissedId)).isZero();
     }
 
     @Test
@@ -144,6 +194,14 @@ class RemoteReceiptTest extends FederationFixture {
         waitUntil(() -> countReaders(secondId) == 0);
     }
 
+    private List<JsonClient> joinLargeGroup() {
+        List<JsonClient> readers = IntStream.range(0, ReceiptGate.MAX_NAMED_READERS)
+                .mapToObj(index -> federation.registerUser("south", "reader" + index))
+                .toList();
+        readers.forEach(reader -> TrainingRun.joinRoom(reader, roomId, "north"));
+        return readers;
+    }
+
     private String sendMessage(JsonClient sender, Map<String, Object> properties) {
         Map<String, Object> content = new HashMap<>(properties);
         content.put("msgtype", "m.text");
@@ -154,6 +212,12 @@ class RemoteReceiptTest extends FederationFixture {
 
     private void sendReceipt(JsonClient reader, String eventId) {
         reader.post("/rooms/" + roomId + "/receipt/m.read/" + eventId, Map.of());
+    }
+
+    private void sendArrivalReceipt(String type, String eventId) {
+        bob.post(
+                "/rooms/" + roomId + "/receipt/" + type + "/" + eventId,
+                Map.of("org.dunmore.weft.arrival_order", true));
     }
 
     private int countReaders(String eventId) {

@@ -25,8 +25,14 @@ public final class MessageReaders {
     private final Map<String, ReadAccess> accessByUser = new HashMap<>();
     private final Map<String, List<ReadPrefix>> prefixesByUser = new TreeMap<>();
     private final Map<String, List<ReadPrefix>> prefixesByServer;
+    private final Map<String, List<ReadGaps.Gap>> gapsByUser;
 
-    MessageReaders(RoomView view, Receipts receipts, Map<String, List<ReadPrefix>> prefixesByServer) {
+    MessageReaders(
+            RoomView view,
+            Receipts receipts,
+            Map<String, List<ReadPrefix>> prefixesByServer,
+            Map<String, List<ReadGaps.Gap>> gapsByUser) {
+        this.gapsByUser = gapsByUser;
         this.view = view;
         room = view.getRoom();
         this.prefixesByServer = prefixesByServer;
@@ -44,7 +50,9 @@ public final class MessageReaders {
         List<String> userIds = prefixesByUser.entrySet().stream()
                 .filter(entry -> !entry.getKey().equals(sender)
                         && entry.getValue().stream().anyMatch(coversEvent)
-                        && isAddressee(entry.getKey(), event))
+                        && isAddressee(entry.getKey(), event)
+                        && gapsByUser.getOrDefault(entry.getKey(), List.of()).stream()
+                                .noneMatch(gap -> gap.containsEvent(view, event)))
                 .map(Map.Entry::getKey)
                 .toList();
         Map<String, Long> countsByServer = new HashMap<>();

@@ -15,6 +15,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.ReadReceipt;
+import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.dunmore.weft.server.ServerContext;
 
 /** Converts the receipts that other servers deliver to positions in this server's log, once it holds their events. */
@@ -26,6 +27,7 @@ final class ReceiptImporter {
 
     private final ServerContext context;
     private final Receipts receipts;
+    private final ReadGaps gaps;
 
     /** The subjects to convert, by room number. Rooms take turns. */
     private final SequencedMap<Integer, SequencedSet<String>> queuedSubjects = new LinkedHashMap<>();
@@ -35,9 +37,10 @@ final class ReceiptImporter {
 
     private boolean isScheduled;
 
-    ReceiptImporter(ServerContext context, Receipts receipts) {
+    ReceiptImporter(ServerContext context, Receipts receipts, ReadGaps gaps) {
         this.context = context;
         this.receipts = receipts;
+        this.gaps = gaps;
     }
 
     void startImports() {
@@ -123,13 +126,17 @@ final class ReceiptImporter {
     }
 
     private void storePrefixes(Room room, ReadReceipt receipt) {
-        List<ReadPrefix> prefixes = receipt.ranges().stream()
-                .map(range -> ReadPrefix.fromRange(room, range))
-                .toList();
         if (receipt.namesUser()) {
+            storeGaps(room, receipt);
             long timestamp = Math.min(receipt.version(), context.time().getWallMillis());
-            prefixes.forEach(prefix -> receipts.storePublicPrefix(room, receipt.subject(), prefix, timestamp));
+            receipt.ranges().stream()
+                    .limit(1)
+                    .forEach(range -> receipts.storePublicPrefix(
+                            room, receipt.subject(), ReadPrefix.fromRange(room, range), timestamp));
         } else {
+            List<ReadPrefix> prefixes = receipt.ranges().stream()
+                    .map(range -> ReadPrefix.fromRange(room, range))
+                    .toList();
             ByteWriter value = new ByteWriter()
                     .writeList(
                             prefixes,
@@ -140,11 +147,27 @@ final class ReceiptImporter {
         }
     }
 
-    private static byte[] createKey(Table table, Room room, String subject) {
+    /** Call it before the receipt's prefix is stored. docs/spec/receipts.md defines the order of the ranges. */
+    private void storeGaps(Room room, ReadReceipt receipt) {
+        List<ReadRange> ranges = receipt.ranges();
+        if (ranges.size() > 3) {
+            // If the receipts with the earlier gaps were missed, nothing up to their end is known to be read.
+            gaps.addGap(room, receipt.subject(), receipts.findPublicPosition(room, receipt.subject()), ranges.get(3));
+        }
+        if (ranges.size() > 2) {
+            gaps.addGap(
+                    room,
+                    receipt.subject(),
+                    ReadPrefix.fromRange(room, ranges.get(2)).position(),
+                    ranges.get(1));
+        }
+    }
+
+    static byte[] createKey(Table table, Room room, String subject) {
         return table.startKey().writeInt(room.getNumber()).writeString(subject).toByteArray();
     }
 
-    private static String readSubject(byte[] key) {
+    static String readSubject(byte[] key) {
         return new ByteReader(key, 1 + Integer.BYTES, key.length).readTrustedString();
     }
 }

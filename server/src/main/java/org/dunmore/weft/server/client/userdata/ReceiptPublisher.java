@@ -46,21 +46,28 @@ final class ReceiptPublisher {
         }
     }
 
-    void publishReceipt(Room room, String userId) {
+    /** {@code newGap} is empty, or has the end and the start of a gap that this receipt is the first to cover. */
+    void publishReceipt(Room room, String userId, List<ReadRange> newGap) {
         // A server that joins later gets the stored receipt.
         if (!room.getServers().isFederated()) {
             return;
         }
         if (ReceiptGate.namesReaders(room)) {
-            publishName(room, userId);
+            publishName(room, userId, newGap);
         } else {
             scheduleReview(room, /* awaitsRows= */ false);
         }
     }
 
-    private void publishName(Room room, String userId) {
+    private void publishName(Room room, String userId, List<ReadRange> newGap) {
+        ReadReceipt previous = context.gateway().getReceipts().findReceipt(room, userId);
+        Stream<ReadRange> previousGaps =
+                previous == null ? Stream.empty() : previous.ranges().stream().skip(1);
+        Stream<ReadRange> gapRanges =
+                newGap.isEmpty() ? previousGaps : Stream.concat(newGap.stream(), previousGaps.limit(1));
         findLongestPrefix(room, userId)
-                .ifPresent(prefix -> publishRanges(room, userId, List.of(prefix.toRange(views.apply(room)))));
+                .map(prefix -> Stream.concat(Stream.of(prefix.toRange(views.apply(room))), gapRanges))
+                .ifPresent(ranges -> publishRanges(room, userId, ranges.toList()));
     }
 
     private void publishRanges(Room room, String subject, List<ReadRange> ranges) {
@@ -94,7 +101,7 @@ final class ReceiptPublisher {
                 || (!isRead && context.gateway().getServerLog().mayLackRows())) {
             scheduleReview(room, !isRead);
         } else if (ReceiptGate.namesReaders(room)) {
-            streamLocalReaders(room).forEach(userId -> publishName(room, userId));
+            streamLocalReaders(room).forEach(userId -> publishName(room, userId, List.of()));
         } else {
             publishCounts(room);
         }

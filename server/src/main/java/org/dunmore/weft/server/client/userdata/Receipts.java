@@ -25,6 +25,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
@@ -71,6 +72,7 @@ public final class Receipts {
     private final String serverName;
     private final ReceiptPublisher publisher;
     private final ReceiptImporter importer;
+    private final ReadGaps gaps;
     private final Map<RoomId, RoomReceipts> receiptsByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     public Receipts(
@@ -90,7 +92,8 @@ public final class Receipts {
         storedReceipts = new JsonTable(context.store(), Table.RECEIPTS);
         serverName = context.serverName();
         publisher = new ReceiptPublisher(context, this, views);
-        importer = new ReceiptImporter(context, this);
+        gaps = new ReadGaps(store);
+        importer = new ReceiptImporter(context, this, gaps);
         importer.startImports();
         context.rooms().addDeletionListener(room -> deleteReceipts(room.getId()));
         startSalvagedImports(context);
@@ -178,7 +181,7 @@ public final class Receipts {
     }
 
     public MessageReaders loadReaders(Room room) {
-        return new MessageReaders(views.apply(room), this, importer.loadCounts(room));
+        return new MessageReaders(views.apply(room), this, importer.loadCounts(room), gaps.loadGaps(room));
     }
 
     /** Returns the joined users who have a receipt of any type. */
@@ -195,6 +198,14 @@ public final class Receipts {
                 .flatMap(coversThreads -> Stream.ofNullable(slots.get(createPublicSlot(coversThreads)))
                         .map(receipt -> new ReadPrefix(
                                 1, coversThreads, receipt.marker().position())));
+    }
+
+    /** Returns the last position that a public receipt of the user covers, or -1. */
+    int findPublicPosition(Room room, String userId) {
+        return streamPublicPrefixes(room, userId)
+                .mapToInt(ReadPrefix::position)
+                .max()
+                .orElse(-1);
     }
 
     void storePublicPrefix(Room room, String userId, ReadPrefix prefix, long timestamp) {
@@ -280,10 +291,32 @@ public final class Receipts {
                     "thread_id must be main or the ID of an event in the room");
         }
         List<ReadPrefix> oldPrefixes = streamPublicPrefixes(room, userId).toList();
+        List<ReadRange> newGap = isArrivalOrder && type.equals(PUBLIC_TYPE) && threadId == null
+                ? storeGap(room, userId, event)
+                : List.of();
         storeReceipt(room, userId, new Slot(type, threadId), threadRoot, event, isArrivalOrder, time.getWallMillis());
         if (!streamPublicPrefixes(room, userId).toList().equals(oldPrefixes)) {
-            publisher.publishReceipt(room, userId);
+            publisher.publishReceipt(room, userId, newGap);
         }
+    }
+
+    /**
+     * Excludes from a public receipt for {@code event} what only the user's private receipt has covered. Returns the end and
+     * the start of that gap, or an empty list.
+     */
+    private List<ReadRange> storeGap(Room room, String userId, StoredEvent event) {
+        Receipt dismissal =
+                getReceipts(room).byUser.getOrDefault(userId, Map.of()).get(new Slot(PRIVATE_TYPE, null));
+        int afterPosition = Math.max(0, findPublicPosition(room, userId));
+        int lastPosition = dismissal == null ? -1 : dismissal.marker().position();
+        if (lastPosition <= afterPosition || lastPosition >= event.getPosition()) {
+            return List.of();
+        }
+        List<ReadRange> ranges = Stream.of(lastPosition, afterPosition)
+                .map(position -> new ReadPrefix(0, true, position).toRange(views.apply(room)))
+                .toList();
+        gaps.addGap(room, userId, afterPosition, ranges.getFirst());
+        return ranges;
     }
 
     /** Returns false if the room still lacks an event that the receipt names. */
