@@ -248,8 +248,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     /** The owner is durable before the file is deleted, so that a crash in a first start is no data loss. */
     private void finishFirstStart() {
         if (Files.exists(getFirstStartFile().file())) {
-            CompletableFuture.supplyAsync(committer::awaitDurable, eventLoop)
-                    .thenCompose(durable -> durable)
+            CompletableFuture.completedFuture(null)
+                    .thenComposeAsync(_ -> committer.awaitDurable(), eventLoop)
                     .join();
             getFirstStartFile().deleteFile();
         }

@@ -214,7 +214,7 @@ public final class Aliases {
         } catch (MalformedDataException e) {
             throw MatrixException.createInvalidParameterError("room_id: " + e.getMessage());
         }
-        Room room = rooms.getJoinedRoom(roomId, session.userId());
+        var _ = rooms.getJoinedRoom(roomId, session.userId());
         aliasesByRoom.requireCountBelow(MAX_ALIASES_PER_ROOM, "aliases for a room", roomId.toString());
         changeAlias(roomId, alias, () -> storeAlias(alias, roomId, session.userId()));
         return Response.EMPTY_OBJECT;
