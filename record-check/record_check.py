@@ -35,6 +35,8 @@ def create_record(options: argparse.Namespace) -> Json:
         finally:
             if recorder:
                 recorder.is_stopped = True
+                recorder.push_gateway.shutdown()
+                recorder.push_gateway.server_close()
             if proxy:
                 proxy.kill()
             if options.save:

@@ -14,7 +14,7 @@ from network_faults import heal_network, record_exits
 from recorder import Recorder
 from rooms import create_rooms
 from sync_loops import fill_gap, run_sync_loop
-from traffic import run_traffic_loop
+from traffic import UserTraffic
 from workloads import WORKLOADS
 
 
@@ -30,7 +30,7 @@ def record_run(recorder: Recorder) -> Json:
     recorder.start_thread(run_operator_loop, recorder)
     sync_threads = [recorder.start_thread(run_sync_loop, recorder, device) for device in recorder.devices]
     for user in recorder.users:
-        recorder.start_thread(run_traffic_loop, recorder, user)
+        recorder.start_thread(UserTraffic(recorder, user).run_loop)
     recorder.is_traffic_enabled = True
     time.sleep(3)
     run_faults(recorder)

@@ -5,6 +5,7 @@ from __future__ import annotations
 
 from account_workload import AccountWorkload
 from mailbox_workload import MailboxWorkload
+from push_workload import PushWorkload
 from receipt_workload import ReceiptWorkload
 from retention_workload import RetentionWorkload
 from route_workload import RouteWorkload
@@ -17,5 +18,6 @@ WORKLOADS: dict[str, type[Workload]] = {
     "receipts": ReceiptWorkload,
     "upgrades": UpgradeWorkload,
     "retention": RetentionWorkload,
+    "push": PushWorkload,
     "routes": RouteWorkload,
 }
