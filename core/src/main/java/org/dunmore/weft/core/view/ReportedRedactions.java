@@ -28,7 +28,7 @@ public final class ReportedRedactions {
         return positions.isEmpty();
     }
 
-    boolean containsPosition(int position) {
+    public boolean containsPosition(int position) {
         return positions.contains(position);
     }
 
