@@ -53,6 +53,25 @@ def check_device(checker: Checker, name: str, device: Json) -> None:
                 )
 
 
+def is_resumed_before_leave(checker: Checker, device: Json, update: Json, last_missing_position: int) -> bool:
+    """
+    Returns whether update, the first after a rejoin, continues the timeline of an earlier membership that a rollback
+    has reopened, and the missing events precede both the end of that timeline and update.
+    """
+    earlier_updates = [
+        other
+        for other in device["updates"]
+        if other["room_id"] == update["room_id"] and other["section"] != "invite" and other["time"] < update["time"]
+    ]
+    return (
+        bool(earlier_updates and update["events"])
+        and not update["limited"]
+        and checker.has_rollback(device["server"], earlier_updates[-1]["request_time"], update["time"])
+        and last_missing_position < update["events"][0].position
+        and any(event.position >= last_missing_position for other in earlier_updates for event in other["events"])
+    )
+
+
 def check_segment(
     checker: Checker, name: str, device: Json, room_id: str, updates: list[Json], final: Json | None
 ) -> None:
@@ -181,7 +200,14 @@ def check_segment(
             [update.get("backfill_error") for update in updates if update["limited"] and update["backfill"] is None],
         )
     elif missing and (not is_sliding or updates[0]["is_initial"]):
-        checker.add_finding("K15_event_missed" + suffix, summary, len(missing), missing[0], missing[-1].position)
+        is_resumed = is_resumed_before_leave(checker, device, updates[0], max(event.position for event in missing))
+        checker.add_finding(
+            "K15_rejoin_not_limited_after_rollback" if is_resumed else "K15_event_missed" + suffix,
+            summary,
+            len(missing),
+            missing[0],
+            missing[-1].position,
+        )
     # A client removes an edit with its original, unless the edit has a redaction of its own.
     retracted |= (
         model.find_edits(retracted | {event_id for event_id in held if held[event_id]}) - model.directly_redacted

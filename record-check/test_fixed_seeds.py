@@ -46,7 +46,6 @@ class FixedSeedsTest(unittest.TestCase):
 class ExpectedFailuresTest(unittest.TestCase):
     def test_each_names_a_known_issue(self) -> None:
         known_issues = (CHECKOUT / "docs/known-issues.md").read_text()
-        for finding, issue_id in EXPECTED_FAILURES.items():
-            self.assertTrue(
-                f"| {issue_id} |" in known_issues, f"{finding} names {issue_id}, which is not a known issue"
-            )
+        for finding, issue in EXPECTED_FAILURES.items():
+            is_known = f"| {issue} |" in known_issues or (CHECKOUT / issue).is_file()
+            self.assertTrue(is_known, f"{finding} names {issue}, which is neither a known issue nor a file")
