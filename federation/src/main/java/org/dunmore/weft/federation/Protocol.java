@@ -44,7 +44,6 @@ public interface Protocol {
             InviteRedaction.FEATURE,
             Message.RoomDigests.FEATURE,
             Message.Pull.FEATURE,
-            Message.Pull.REDACTIONS_FEATURE,
             Message.RangeRequest.FEATURE,
             Message.InviteReport.FEATURE,
             Message.InviteDecline.FEATURE,

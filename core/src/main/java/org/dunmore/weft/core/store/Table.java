@@ -95,7 +95,6 @@ public enum Table {
     RUNNING_TIME(0xB8, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     ERASURE_REQUEST_TIMERS(0xB9, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     PROOF_CURSORS(0xBA, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
-    REPORTED_REDACTIONS(0x3A, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     CITATION_BACKFILL(0xBB, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     TOP_LEVEL_TIMERS(0xBF, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
 

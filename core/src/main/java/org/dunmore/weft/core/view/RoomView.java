@@ -29,7 +29,6 @@ public final class RoomView {
     private final RightRevocations revocations;
     private final Redactions redactions;
     private final Retractions retractions;
-    private final ReportedRedactions reportedRedactions;
     private @Nullable HistoryOrder order;
     private @Nullable Boolean isReplacement;
     private RoomState state = RoomState.EMPTY;
@@ -55,7 +54,6 @@ public final class RoomView {
         seals = new Seals(room, ancestry, revocations);
         redactions = new Redactions(store, room, seals, revocations);
         retractions = new Retractions(store, room, ancestry, seals, redactions);
-        reportedRedactions = new ReportedRedactions(store, room.getNumber(), this::handleRestrictionsChanged);
         restricted = store.get(Table.RESTRICTED_ROOMS.createKey(room.getNumber())) != null;
     }
 
@@ -74,10 +72,6 @@ public final class RoomView {
     public Redactions getRedactions() {
         updateState();
         return redactions;
-    }
-
-    public ReportedRedactions getReportedRedactions() {
-        return reportedRedactions;
     }
 
     public RightRevocations getRevocations() {
@@ -213,14 +207,13 @@ public final class RoomView {
     public boolean isUnmoderated(EventId id, String sender) {
         updateState();
         return !redactions.isTargeted(id)
-                && reportedRedactions.isEmpty()
                 && !seals.namesSender(sender)
                 && !room.getRestrictions().hidesEvent(id, sender);
     }
 
     /** Returns whether any redaction names {@code event}, in effect or not. */
     public boolean isRedactionTarget(StoredEvent event) {
-        return redactions.isTargeted(event) || isHiddenWithoutRedaction(event);
+        return redactions.isTargeted(event) || room.getRestrictions().hidesEvent(event);
     }
 
     public ViewDependencies createDependencies() {
@@ -313,12 +306,10 @@ public final class RoomView {
         dependencies.hasRedaction |= isTargeted;
         StoredEvent redaction =
                 isTargeted ? redactions.findRedaction(event, retractions::addSuppressedRedaction) : null;
-        return redaction == null && (body.erasure() != null || isHiddenWithoutRedaction(event)) ? event : redaction;
-    }
-
-    /** Returns whether a redaction or seal that this server has not stored covers {@code event}. */
-    private boolean isHiddenWithoutRedaction(StoredEvent event) {
-        return room.getRestrictions().hidesEvent(event) || reportedRedactions.containsPosition(event.getPosition());
+        return redaction == null
+                        && (body.erasure() != null || room.getRestrictions().hidesEvent(event))
+                ? event
+                : redaction;
     }
 
     private int findBanPosition(String userId) {

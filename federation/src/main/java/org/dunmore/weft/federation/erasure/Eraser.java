@@ -117,10 +117,6 @@ public final class Eraser {
         notices = new LegacyNotices(context, gateway, outbox, jobs, index, announcer);
         new ProofPulls(context, gateway, pulls, jobs, index, announcer, receivedProofs, notices, timeouts)
                 .startPulling();
-        new RedactionPulls(
-                        context, gateway, pulls, views, topLevelServers, confirmer, index, announcer, storageAvailable)
-                .startPulling();
-
         announcer.startAnnouncing();
         SupersededEvents.startErasing(context, signer, jobs);
         new RetentionEnforcer(context, gateway, views, jobs, timers, signer, quarantineMillis).startEnforcing();

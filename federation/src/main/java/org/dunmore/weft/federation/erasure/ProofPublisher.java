@@ -113,16 +113,6 @@ final class ProofPublisher {
                 .anyMatch(key -> filter.test(room.getEvent(Table.getKeyPart(key, 2))));
     }
 
-    /** Returns the positions of up to {@code maxCount} entries, from the stored event at {@code startPosition} on, by origin and position. */
-    List<Integer> listEntries(Room room, int startPosition, int maxCount) {
-        return context
-                .store()
-                .listKeys(createKey(room, startPosition), table.createKey(room.getNumber() + 1), maxCount)
-                .stream()
-                .map(key -> Table.getKeyPart(key, 2))
-                .toList();
-    }
-
     void reevaluateEntries() {
         queues.values().forEach(queue -> queue.startPassFrom(0));
     }

@@ -14,6 +14,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway;
@@ -202,10 +203,7 @@ final class ProofPulls implements PullTopic {
             }
             Stream.ofNullable(context.rooms().findRoom(entry.getKey()))
                     .flatMap(this::selectSources)
-                    .forEach(source -> {
-                        pulls.requestPull(PullSubject.PROOFS, source);
-                        pulls.requestPull(PullSubject.REDACTIONS, source);
-                    });
+                    .forEach(source -> pulls.requestPull(PullSubject.PROOFS, source));
             return true;
         });
     }
@@ -237,10 +235,19 @@ final class ProofPulls implements PullTopic {
         return Stream.concat(sources, timeouts.startPulls(room)).distinct();
     }
 
+    /** Each origin's latest branch comes first, so that one origin's forks displace no other's head. */
     private ProofPullRequest buildRequest(Room room, PullTarget source) {
+        List<Origin> origins = room.getChains().getOrigins();
+        List<Long> headWords = Stream.concat(
+                        origins.stream().map(Origin::getLatestBranch),
+                        origins.stream().flatMap(origin -> origin.getBranches().stream()))
+                .distinct()
+                .limit(ProofPullRequest.MAX_HEAD_COUNT)
+                .map(branch -> branch.getHeadId().getLeadingWord())
+                .toList();
         byte[] cursor = context.store().get(createCursorKey(room, source));
         return new ProofPullRequest(
-                ProofPullRequest.listHeadWords(room),
+                headWords,
                 cursor == null ? ProofPullRequest.Cursor.START : ProofPullRequest.Cursor.read(new ByteReader(cursor)));
     }
 

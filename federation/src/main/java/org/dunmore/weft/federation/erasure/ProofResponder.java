@@ -8,10 +8,10 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 
@@ -37,9 +37,8 @@ final class ProofResponder {
         this.room = room;
         this.requesterName = requesterName;
         this.request = request;
-        headPositions = request.headWords().stream()
-                .mapToInt(word -> ProofPullRequest.findPosition(room, word))
-                .toArray();
+        headPositions =
+                request.headWords().stream().mapToInt(this::findHeadPosition).toArray();
         heldEvents = new EventSet(room);
         IntStream.of(headPositions)
                 .filter(position -> position >= 0)
@@ -56,12 +55,6 @@ final class ProofResponder {
     /** Returns the highest position of a head of the requester, or -1 if this server has none. */
     int findLastHeadPosition() {
         return IntStream.of(headPositions).max().orElse(-1);
-    }
-
-    /** Returns whether the requester's heads show it to hold {@code event}, or it wrote that. */
-    boolean holdsEvent(StoredEvent event) {
-        return heldEvents.contains(event)
-                || room.getOrigin(event).getCertificate().name().equals(requesterName);
     }
 
     boolean hasNextPage() {
@@ -130,6 +123,11 @@ final class ProofResponder {
 
     private static long getRedactionLevel(PowerLevels levels) {
         return Math.max(levels.getRedactLevel(), levels.getRequiredLevel(EventTypes.REDACTION, false));
+    }
+
+    private int findHeadPosition(long headWord) {
+        int position = room.findPositionByPrefix(headWord >>> (Long.SIZE - EventId.PREFIX_BITS));
+        return position >= 0 && room.getEvent(position).getId().getLeadingWord() == headWord ? position : -1;
     }
 
     /** The cursor holds a hash in place of the event's ID, which the requester may not learn. */

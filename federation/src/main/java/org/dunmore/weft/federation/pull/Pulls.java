@@ -107,8 +107,6 @@ public final class Pulls {
         List<Supplier<List<Pull>>> parts = new ArrayList<>();
         keys.stream()
                 .filter(key -> key.target.serverName().equals(serverName))
-                // The recipient's features are unknown, and release 0.4.0 refuses a bundle with a later subject.
-                .filter(key -> key.subject.getFeature().equals(Pull.FEATURE))
                 .forEach(key ->
                         parts.add(() -> Stream.ofNullable(createMessage(key)).toList()));
         context.store()
@@ -220,11 +218,11 @@ public final class Pulls {
         @Override
         protected void sendMessage(Connection connection) {
             isOutdated = false;
-            Message message = connection.hasFeature(key.subject.getFeature()) ? createMessage(key) : null;
+            Message message = connection.hasFeature(Pull.FEATURE) ? createMessage(key) : null;
             if (message == null) {
                 deliveries.remove(key);
                 outbox.cancelDelivery(this);
-                if (connection.lacksFeature(key.subject.getFeature())) {
+                if (connection.lacksFeature(Pull.FEATURE)) {
                     getTopic(key.subject).handleEarlierRelease(key.target, key.step);
                 }
             } else {

@@ -442,7 +442,6 @@ public sealed interface Message {
     /** One step of the exchange in which a server asks for state of rooms that it does not follow. */
     record Pull(RoomId roomId, PullSubject subject, PullStep step, byte[] payload) implements Answer {
         public static final String FEATURE = "pulls";
-        public static final String REDACTIONS_FEATURE = "redaction-pulls";
         public static final int MAX_BYTES = 448 << 10;
 
         @Override
@@ -455,13 +454,7 @@ public sealed interface Message {
     enum PullSubject {
         INVITES,
         PROOFS,
-        BANS,
-        REDACTIONS;
-
-        /** Returns the feature without which a peer cannot decode the subject. */
-        public String getFeature() {
-            return this == REDACTIONS ? Pull.REDACTIONS_FEATURE : Pull.FEATURE;
-        }
+        BANS
     }
 
     enum PullStep {

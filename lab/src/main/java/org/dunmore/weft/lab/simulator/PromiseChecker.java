@@ -318,23 +318,13 @@ final class PromiseChecker {
 
     /**
      * A proof in a pack erases an event before the erasure event arrives, which a removed server may not read. That is no
-     * difference in history only while the proof is queued for an erasure event of this server. Such a server also
-     * hides an event whose redaction a top-level server has reported.
+     * difference in history only while the proof is queued for an erasure event of this server.
      */
-    private boolean isRedactedByStoredEvent(ServerProcess process, Room room, ShownEvent shown) {
+    private static boolean isRedactedByStoredEvent(ServerProcess process, Room room, ShownEvent shown) {
         StoredEvent event = shown.event();
         StoredEvent redaction = shown.redaction();
         if (redaction == null || redaction.getPosition() != event.getPosition()) {
             return redaction != null;
-        }
-        if (event.getErasure() == null
-                && process.getView(room).getReportedRedactions().containsPosition(event.getPosition())) {
-            requirePromise(
-                    !room.getServers().isJoined(process.getServer().getName()) && erasures.hasRedaction(event.getId()),
-                    "P6: %s hides %s for a report, although it is joined or no redaction exists",
-                    process.getServer(),
-                    event.getId());
-            return false;
         }
         byte[] key = Table.UNPUBLISHED_PROOFS.createKey(room.getNumber(), event.getOriginIndex(), event.getPosition());
         return process.disk.get(key) == null;
