@@ -40,13 +40,24 @@ function matchesSend(send, event) {
   return (send.state_key ?? null) === event.stateKey && isSentContent(event, send.content);
 }
 
+/** @param {Room} room @param {import("./state-graph.js").Frontier} frontier @param {string} userId @param {string} stateKey */
+function maySeal({ stateGraph }, frontier, userId, stateKey) {
+  const { rules } = stateGraph;
+  if (!rules || stateGraph.getStateEvent(frontier, MEMBER, userId)?.content.membership !== "join") return false;
+  const levels = stateGraph.getLevels(frontier);
+  const level = rules.getUserLevel(levels, userId);
+  return level >= (levels?.ban ?? 50) && rules.exceedsSealTarget(stateKey, level, levels);
+}
+
 /** Whether the event is an automatic seal, or its lift, as docs/spec/history.md allows. @param {RoomEvent} event */
 function isAutomaticSeal({ room, type, stateKey, sender, isAccepted, frontierAfter }) {
   if (type !== SEAL || !isAccepted || !stateKey?.startsWith("user:")) return false;
   const [seal] = frontierAfter.events;
   const ignored = findIgnoredEvent(room, seal);
-  if (seal.content.automatic !== true || !ignored || getServerName(ignored.sender) !== getServerName(sender))
-    return false;
+  if (seal.content.automatic !== true || !ignored) return false;
+  const isSubstitute =
+    getServerName(ignored.sender) === getServerName(sender) && !maySeal(room, frontierAfter, ignored.sender, stateKey);
+  if (ignored.sender !== sender && !isSubstitute) return false;
   const isRemoval = ignored.type === MEMBER && `user:${ignored.stateKey}` === stateKey;
   return ignored.isPowerEvent && (isRemoval || ignored.type === POWER_LEVELS);
 }

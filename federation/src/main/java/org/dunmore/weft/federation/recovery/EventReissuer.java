@@ -86,7 +86,8 @@ public final class EventReissuer {
             return null;
         }
         boolean isLocal = Identifiers.isUserOfServer(event.body().sender(), context.getServerName());
-        EventBody body = isExpired || restrictions.redactsEvent(event.id())
+        // A merge may have canceled a waiting redaction, so its message is hidden below and keeps its content.
+        EventBody body = isExpired || (event.body().isState() && restrictions.redactsEvent(event.id()))
                 ? event.body()
                         .eraseContent(
                                 event.body().erasure() == null
@@ -100,9 +101,9 @@ public final class EventReissuer {
             }
             return null;
         }
-        boolean isSealed =
+        boolean isHidden =
                 body.erasure() == null && !body.isState() && restrictions.hidesEvent(event.id(), body.sender());
-        StoredEvent copy = isLocal && !isSealed && replacesSameState(salvaged) ? authorCopy(body) : null;
+        StoredEvent copy = isLocal && !isHidden && replacesSameState(salvaged) ? authorCopy(body) : null;
         if (copy != null) {
             reissuedCount++;
             context.store().put(key, copy.getId().toBytes());
@@ -143,7 +144,7 @@ public final class EventReissuer {
                                 + (abandonedCount == 0
                                         ? ""
                                         : ". " + abandonedCount
-                                                + " are other servers', sealed, or no longer authorized. Read them with GET /_weft/admin/v1/rooms/"
+                                                + " are other servers', redacted, sealed, or no longer authorized. Read them with GET /_weft/admin/v1/rooms/"
                                                 + room.getId() + "/salvaged"))
                 .writeTo(context.store());
     }

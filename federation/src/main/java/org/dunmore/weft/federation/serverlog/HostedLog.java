@@ -43,6 +43,9 @@ final class HostedLog {
     /** Orders two copies of the log on one lineage of this disk. Data format 7 stored none. */
     private long writeCount;
 
+    /** Whether the log has had no write since a restore, so that it is no later than the restored backup. */
+    private boolean isUnchangedSinceRestore;
+
     HostedLog(KeyValueStore store, int number, String ownerName, long logId) {
         this.store = store;
         this.number = number;
@@ -59,6 +62,7 @@ final class HostedLog {
                     new HostedLog(store, Table.getKeyPart(key, 1), reader.readTrustedString(), reader.readLong());
             log.byteCount = reader.readVarlong();
             log.writeCount = reader.getRemaining() > 0 ? reader.readVarlong() : 0;
+            log.isUnchangedSinceRestore = reader.getRemaining() > 0 && reader.readBoolean();
             return logs.add(log);
         });
         return logs;
@@ -79,6 +83,15 @@ final class HostedLog {
 
     long getWriteCount() {
         return writeCount;
+    }
+
+    boolean isUnchangedSinceRestore() {
+        return isUnchangedSinceRestore;
+    }
+
+    void markRestored() {
+        isUnchangedSinceRestore = true;
+        storeTotals();
     }
 
     Stream<RecordId> streamIds() {
@@ -169,6 +182,12 @@ final class HostedLog {
             }
         }
         byteCount += growth;
+        writeCount++;
+        isUnchangedSinceRestore = false;
+        storeTotals();
+    }
+
+    private void storeTotals() {
         byte[] totalsKey = Table.HOSTED_LOGS.createKey(TOTALS, number);
         if (byteCount == 0) {
             store.delete(totalsKey);
@@ -179,7 +198,8 @@ final class HostedLog {
                             .writeString(ownerName)
                             .writeLong(logId)
                             .writeVarint(byteCount)
-                            .writeVarint(++writeCount)
+                            .writeVarint(writeCount)
+.writeBoolean(isUnchangedSinceRestore)
                             .toByteArray());
         }
     }

@@ -15,7 +15,7 @@ public final class HostedLogMerge {
         COMPLETE,
         /** It has the target's lineage, but may lack rows. */
         INCOMPLETE,
-        /** It has served since a data loss, or is damaged. Write counts are not comparable, and its records count as later. */
+        /** It has had a data loss, or is damaged. A log that its owner has written since then counts as later, whatever its write count. */
         OTHER_LINEAGE
     }
 
@@ -27,7 +27,9 @@ public final class HostedLogMerge {
             HostedLog targetLog =
                     HostedLog.openLog(target, HostedLog.loadLogs(target), sourceLog.ownerName, sourceLog.logId);
             long writeCount = Math.max(sourceLog.getWriteCount(), targetLog.getWriteCount());
-            boolean isLater = relation == Source.OTHER_LINEAGE || sourceLog.getWriteCount() == writeCount;
+            boolean isLater = sourceLog.isUnchangedSinceRestore()
+                    ? sourceLog.getWriteCount() > targetLog.getWriteCount()
+                    : relation == Source.OTHER_LINEAGE || sourceLog.getWriteCount() == writeCount;
             boolean appliesDeletions =
                     relation == Source.COMPLETE && sourceLog.getWriteCount() > targetLog.getWriteCount();
             sourceLog.streamIds().map(sourceLog::findRecord).forEach(update -> {
@@ -43,6 +45,11 @@ public final class HostedLogMerge {
                                 applyUpdate(target, targetLog, new LogMessage.Update(id, 0, new byte[0]), writeCount));
             }
         }
+    }
+
+    /** Call it at the end of a restore, so that a second one does not take this one's logs for later than its backup's. */
+    public static void markRestored(KeyValueStore target) {
+        HostedLog.loadLogs(target).forEach(HostedLog::markRestored);
     }
 
     private static void applyUpdate(KeyValueStore target, HostedLog log, LogMessage.Update update, long writeCount) {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.serverlog;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -104,6 +105,27 @@ class LogHostTest {
         assertThat(logs.getLast().ownerName).isEqualTo("b.test");
         logs.forEach(HostedLog::dropRecords);
         assertThat(target.listKeys(Table.HOSTED_LOGS.createKey())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredLogReplacesALaterBackupOnlyAfterAWriteOfItsOwner(boolean isWrittenAgain) {
+        RecordId id = new RecordId(0, 1);
+        tryWrite("a.test", 1, 1, new byte[10]);
+        MemoryStore restored = copyHostedLogs();
+        tryWrite("a.test", 1, 1, new byte[11]);
+        tryWrite("a.test", 1, 1, new byte[12]);
+        MemoryStore laterBackup = copyHostedLogs();
+        HostedLogMerge.markRestored(restored);
+        if (isWrittenAgain) {
+            HostedLog log = HostedLog.loadLogs(restored).getFirst();
+            List<LogMessage.Update> updates = List.of(new LogMessage.Update(id, 1, new byte[13]));
+            log.applyUpdates(updates, log.computeGrowth(updates));
+        }
+
+        HostedLogMerge.mergeLogs(restored, laterBackup, HostedLogMerge.Source.OTHER_LINEAGE);
+
+        assertThat(HostedLog.loadLogs(laterBackup).getFirst().findRecord(id).sealed()).hasSize(isWrittenAgain ? 13 : 12);
     }
 
     private MemoryStore copyHostedLogs() {

@@ -34,6 +34,12 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
 
     /** Copies what each table's {@link Table.Restore} keeps, apart from salvaged rows. Returns a line for the operator. */
     String copyLaterChanges(Path databaseDirectory) {
+        String result = copyFromDirectory(databaseDirectory);
+        restored.applyWrites(HostedLogMerge::markRestored);
+        return result;
+    }
+
+    private String copyFromDirectory(Path databaseDirectory) {
         restored.applyWrites(UnverifiedAccounts::deleteMarks);
         restored.applyWrites(LogIndex::clearAuthorship);
         if (!Database.hasDatabase(databaseDirectory)) {
