@@ -199,7 +199,7 @@ final class HostedLog {
                             .writeLong(logId)
                             .writeVarint(byteCount)
                             .writeVarint(writeCount)
-.writeBoolean(isUnchangedSinceRestore)
+                            .writeBoolean(isUnchangedSinceRestore)
                             .toByteArray());
         }
     }

@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.serverlog;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -19,6 +18,7 @@ import org.dunmore.weft.federation.wire.LogMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The byte quotas of a replica, at their real sizes. All records share one array. */
 class LogHostTest {
@@ -125,7 +125,8 @@ class LogHostTest {
 
         HostedLogMerge.mergeLogs(restored, laterBackup, HostedLogMerge.Source.OTHER_LINEAGE);
 
-        assertThat(HostedLog.loadLogs(laterBackup).getFirst().findRecord(id).sealed()).hasSize(isWrittenAgain ? 13 : 12);
+        assertThat(HostedLog.loadLogs(laterBackup).getFirst().findRecord(id).sealed())
+                .hasSize(isWrittenAgain ? 13 : 12);
     }
 
     private MemoryStore copyHostedLogs() {

@@ -117,7 +117,8 @@ class FinalGapTest {
         assertThat(listTexts()).contains("harmless").doesNotContain("removed");
         assertThat(listStoredEvents())
                 .as("a redaction that no server has confirmed destroys no content")
-                .anyMatch(salvaged -> salvaged.event().id().equals(removedId) && salvaged.event().body().erasure() == null);
+                .anyMatch(salvaged -> salvaged.event().id().equals(removedId)
+                        && salvaged.event().body().erasure() == null);
         assertThat(room.getRestrictions().hidesEvent(room.getEvent(room.findPosition(earlyId))))
                 .isTrue();
         assertThat(room.getCurrentState().getMembership(member.id())).isEqualTo(Membership.LEAVE);

@@ -201,6 +201,10 @@ class RoomTombstoneTest {
 
     @Test
     void formerMemberReturnsNoOutdatedCopy() {
+        assertNoCopyReturnsFromAFormerMember();
+    }
+
+    private void assertNoCopyReturnsFromAFormerMember() {
         fixture.setMembership(0, 0, "leave");
         fixture.awaitConvergence(0, 1, 2);
         leaveAndDelete();
@@ -222,7 +226,7 @@ class RoomTombstoneTest {
                         : message);
         fixture.restartServer(0, _ -> {});
 
-        formerMemberReturnsNoOutdatedCopy();
+        assertNoCopyReturnsFromAFormerMember();
     }
 
     @Test
