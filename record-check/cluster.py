@@ -30,6 +30,7 @@ class Cluster:
         self.server_count = server_count
         self.directory = Path(tempfile.mkdtemp(prefix="weft-record-"))
         self.servers: list[Json] = []
+        self.created_accounts: set[tuple[int, str]] = set()
 
     def __enter__(self) -> Cluster:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
@@ -58,8 +59,13 @@ class Cluster:
         return Connection(self.servers[index]["client_url"], CLIENT_PREFIX, token)
 
     def create_session(self, index: int, username: str, device_id: str = "DEVICE") -> Connection:
-        """Creates the account unless it exists, and logs in. The token is empty if the login fails."""
-        self.connect_admin(index).send_request("POST", "/users", {"username": username, "password": PASSWORD}, 10)
+        """
+        Logs in. The token is empty if that fails. An account is created only once, because creating it again after a
+        data loss sets its password, which ends the logins that have not returned yet.
+        """
+        if (index, username) not in self.created_accounts:
+            self.connect_admin(index).require_success("POST", "/users", {"username": username, "password": PASSWORD})
+            self.created_accounts.add((index, username))
         _, response = self.connect_client(index).send_request(
             "POST",
             "/login",
