@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** An erasure needs no evidence from the server that delivered the redaction, which may have left or be lost. */
 class ErasureEvidenceTest {
@@ -107,6 +109,28 @@ class ErasureEvidenceTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 50})
     void departedTopLevelServerPreventsTheErasureOnlyIfItHoldsADemotion(int moderatorLevel) {
+        banOriginAndLeave(moderatorLevel);
+
+        assertThat(isErased(ORIGIN)).isEqualTo(moderatorLevel > 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a request does not name the redaction's sender",
+            withExceptions = AssertionFailedError.class)
+    void departedTopLevelServerWithADemotionOfAnotherUserPermitsTheErasure() {
+        SimulatedUser otherModerator = fixture.getServer(RELAY).getUser("moderator");
+        simulation.awaitResult(fixture.getUser(CREATOR)
+                .setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(MODERATOR), 50, otherModerator, 50)));
+        fixture.awaitConvergence(CREATOR, MODERATOR, ORIGIN, RELAY);
+
+        banOriginAndLeave(50);
+
+        assertThat(isErased(ORIGIN)).as("the origin has erased the text").isTrue();
+    }
+
+    /** The creator's last power levels name only the moderator and the successor. */
+    private void banOriginAndLeave(int moderatorLevel) {
         fixture.splitNetwork(CREATOR);
         // The origin may read no event that follows this ban.
         fixture.setMembership(CREATOR, ORIGIN, "ban");
@@ -124,7 +148,6 @@ class ErasureEvidenceTest {
         awaitQuarantine();
 
         assertThat(fixture.hasEvent(ORIGIN, leave)).isFalse();
-        assertThat(isErased(ORIGIN)).isEqualTo(moderatorLevel > 0);
     }
 
     /** The moderator's server never receives its demotion, and keeps requesting the proof. */

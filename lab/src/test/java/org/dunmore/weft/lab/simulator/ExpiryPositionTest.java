@@ -1,0 +1,105 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.EvictedHistory;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** A message's expiry does not depend on its position in one server's log. Servers 0 and 1 are members. */
+class ExpiryPositionTest {
+    private static final long LIFETIME_MILLIS = 600_000;
+
+    private final Simulation simulation = new Simulation(1, 3).setErasureQuarantine(Duration.ofDays(7));
+    private final Fixture fixture = Fixture.createFixture(simulation, 2);
+
+    @Test
+    @ExpectedToFail(
+            value = "the returned last expired event hides the whole log before it",
+            withExceptions = AssertionFailedError.class)
+    void messageSentDuringAGapIsShownForItsLifetime() {
+        setPolicy();
+        awaitExpiry(fixture.sendMessages(0, 1000));
+        rebuildWithGapInSplit();
+        EventId messageId = fixture.sendMessage(0);
+
+        fixture.getNetwork().healNetwork();
+        fixture.awaitConvergence(0, 1);
+        simulation.runFor(30_000);
+
+        assertThat(isShown(0, messageId)).as("the new message is shown").isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a policy that waits behind a destroyed event has no effect",
+            withExceptions = AssertionFailedError.class)
+    void expiredMessageBeforeAGapStaysHidden() {
+        EventId messageId = fixture.sendMessage(0);
+        EventId lastId = fixture.sendMessages(0, 1000);
+        setPolicy();
+        awaitExpiry(lastId);
+
+        rebuildWithGapInSplit();
+
+        assertThat(isShown(0, messageId)).as("the expired message is shown").isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a lifetime starts at the arrival, and a departed origin erases nothing",
+            withExceptions = AssertionFailedError.class)
+    void newServerHidesAMessageThatHasExpiredOnAllMembers() {
+        setPolicy();
+        EventId messageId = fixture.sendMessage(1);
+        fixture.awaitEvent(0, fixture.setMembership(1, 1, "leave"));
+        awaitExpiry(messageId);
+
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
+        simulation.runFor(30_000);
+
+        assertThat(isShown(2, messageId)).as("the expired message is shown").isFalse();
+    }
+
+    private void setPolicy() {
+        SimulatedUser creator = fixture.getUser(0);
+        fixture.awaitEvent(
+                1,
+                simulation.awaitResult(creator.sendEvents(
+                        fixture.roomId(),
+                        List.of(creator.createBody(
+                                "m.room.retention", "", "{\"max_lifetime\":" + LIFETIME_MILLIS + "}")))));
+    }
+
+    private void awaitExpiry(EventId messageId) {
+        simulation.runUntil(() -> !isShown(0, messageId), 2 * LIFETIME_MILLIS, () -> "the message does not expire");
+    }
+
+    /** Rebuilds server 0 without the room's second segment. */
+    private void rebuildWithGapInSplit() {
+        fixture.splitNetwork(0);
+        fixture.getServer(0)
+                .getProcess()
+                .disk
+                .delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), EvictedHistory.SEGMENT_LENGTH));
+        // The creation of a room syncs the deletion.
+        simulation.awaitResult(fixture.getUser(0).createRoom("invite"));
+        fixture.restartServer(0, SalvageTest::rebuildStore);
+        simulation.runFor(60_000);
+    }
+
+    private boolean isShown(int index, EventId eventId) {
+        Room room = fixture.getRoom(index);
+        return fixture.getServer(index)
+                .getProcess()
+                .getView(room)
+                .getAccess(fixture.getUser(index).id())
+                .canSee(room.findPosition(eventId));
+    }
+}
