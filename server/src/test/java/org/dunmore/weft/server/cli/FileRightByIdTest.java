@@ -1,0 +1,109 @@
+package org.dunmore.weft.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+import static org.dunmore.weft.server.cli.MediaTest.citeFile;
+import static org.dunmore.weft.server.cli.MediaTest.downloadFile;
+import static org.dunmore.weft.server.cli.MediaTest.uploadFile;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The end of the right to a file by its ID, and the availability of such a file during faults. */
+@Tag("slow")
+class FileRightByIdTest extends FederationFixture {
+    private static final byte[] CONTENT = MediaTest.createContent(1000);
+
+    @Test
+    @ExpectedToFail(
+            value = "a grant answers the member's request, so the citation is never verified and the grant stays",
+            withExceptions = AssertionError.class)
+    void redactionEndsTheRightOnAMemberServerThatFetchedTheFileByItsId() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        downloadFile(bob, uri);
+        String eventId = citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+        downloadFile(bob, uri);
+
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
+        awaitEqualRooms();
+
+        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the right by ID ignores retention", withExceptions = AssertionError.class)
+    void expiryOfAnEncryptedEventHidesTheFileThatItCites() throws Exception {
+        JsonClient carol = federation.registerUser("north", "carol");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        String uri = uploadFile(alice, CONTENT);
+        sendEncryptedEvent(Map.of("org.dunmore.weft.files", List.of(Map.of("url", uri))));
+
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/state/m.room.retention/", Map.of("max_lifetime", 1000));
+        waitUntil(() ->
+                !carol.get("/rooms/" + roomId + "/messages?dir=b").toString().contains(uri));
+
+        assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each uncited upload is pending until every server of the directory is compared",
+            withExceptions = AssertionError.class)
+    void restoredServerServesAnUncitedUploadWhileAServerWithoutASharedRoomIsDown() throws Exception {
+        addSouth();
+        federation.addServer("east");
+        waitUntil(() -> federation
+                        .createAdminClient("north")
+                        .get("/status")
+                        .path("peers")
+                        .size()
+                == 2);
+        JsonClient carol = federation.registerUser("north", "carol");
+        String uri = uploadFile(alice, CONTENT);
+        runOn("north", "backup", directory.resolve("backup"));
+        federation.stopServer("east");
+        federation.stopServer("north");
+
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+
+        assertThat(pollDownloadStatus(carol, uri)).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the server in the URI is asked", withExceptions = AssertionError.class)
+    void memberSuppliesAnUncitedUploadWhileItsOriginIsDown() throws Exception {
+        JsonClient bob = addSouth();
+        federation.addServer("east");
+        JsonClient carol = federation.registerUser("east", "carol");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        String uri = uploadFile(alice, CONTENT);
+        sendEncryptedEvent(Map.of("ciphertext", "AwgA"));
+        waitUntil(() -> getSummary("north").equals(getSummary("east")));
+        awaitEqualRooms();
+        downloadFile(bob, uri);
+
+        federation.stopServer("north");
+
+        assertThat(pollDownloadStatus(carol, uri)).isEqualTo(200);
+    }
+
+    /** Repeats the download for at least 20 s, or until it succeeds, and returns the last status. */
+    private static int pollDownloadStatus(JsonClient user, String uri) throws Exception {
+        int status = 0;
+        for (int attempt = 0; attempt < 20 && status != 200; attempt++) {
+            Thread.sleep(1000);
+            status = downloadFile(user, uri + "?timeout_ms=100").statusCode();
+        }
+        return status;
+    }
+
+    private void sendEncryptedEvent(Map<String, ?> content) {
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/send/m.room.encrypted/1", content);
+    }
+}
