@@ -10,16 +10,12 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** North and south lose their disks. Only south, which stores north's server log, has backups. */
 @Tag("slow")
 class RepeatedRestoreTest extends FederationFixture {
     @Test
-    @ExpectedToFail(
-            value = "the hosted records of the replaced data count as later",
-            withExceptions = AssertionError.class)
     void restoreOfTheLatestBackupOverAnOldOneRevivesNoLogin() throws Exception {
         federation.addServer("south");
         String address = HostAndPort.format(ServerConfig.load(federation.getConfigFile("south"))
