@@ -13,6 +13,7 @@ import org.dunmore.weft.federation.wire.Release;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The camps b and c reach the hub a, but not each other. Times are simulated. */
 class BlockedPairTest {
@@ -79,11 +80,7 @@ class BlockedPairTest {
         TreeFixture fixture = new TreeFixture("abcaaaaa");
         List.of("ab", "ac", "bc").forEach(sitePair -> fixture.addLink(sitePair, 1_000_000, 600));
         Simulation simulation = fixture.simulation;
-        Fixture.rewriteMessages(simulation.getServer(1), message -> switch (message) {
-            case Message.Hello hello ->
-                new Message.Hello(hello.features(), hello.siteName(), hello.run(), new Release(0, 3, 0));
-            default -> disableRelaySearch(message);
-        });
+        Fixture.rewriteMessages(simulation.getServer(1), BlockedPairTest::imitateEarlierRelease);
         fixture.startServers();
         RoomId roomId = fixture.createRankedRoom(topIndex, lowerIndex);
         simulation.runFor(300_000);
@@ -138,6 +135,33 @@ class BlockedPairTest {
         fixture.getNetwork().healNetwork();
 
         assertThat(fixture.awaitEvent(1, eventId)).isLessThan(1000);
+    }
+
+    /** Server 2 stands for 0.3.0, and ranks below server 1 in a room of 17 servers. */
+    @Test
+    @ExpectedToFail(
+            value = "a server seeks a relay to an earlier release only in rooms of up to 16 servers",
+            withExceptions = AssertionError.class)
+    void largeRoomWithAServerOfAnEarlierReleaseConvergesThroughARelay() {
+        TreeFixture fixture = new TreeFixture("abc" + "b".repeat(15));
+        List.of("ab", "ac", "bc").forEach(sitePair -> fixture.addLink(sitePair, 1_000_000, 600));
+        Fixture.rewriteMessages(fixture.simulation.getServer(2), BlockedPairTest::imitateEarlierRelease);
+        Simulation simulation = fixture.startServers().simulation;
+        RoomId roomId = fixture.createRankedRoom(1, 2);
+        for (int index = 3; index < simulation.getServers().size(); index++) {
+            simulation.awaitResult(simulation.getUser(index).joinRoom(roomId, simulation.getServer(1)));
+        }
+        simulation.runFor(300_000);
+
+        fixture.cutSites("b", "c");
+
+        assertThat(fixture.exchangeMessages(roomId, 1, 2)).isLessThan(Simulation.CONVERGENCE_MILLIS);
+    }
+
+    private static Message imitateEarlierRelease(Message message) {
+        return message instanceof Message.Hello hello
+                ? new Message.Hello(hello.features(), hello.siteName(), hello.run(), new Release(0, 3, 0))
+                : disableRelaySearch(message);
     }
 
     private static Message disableRelaySearch(Message message) {

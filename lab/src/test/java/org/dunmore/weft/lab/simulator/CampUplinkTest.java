@@ -13,6 +13,7 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a camp keeps off its uplink. Servers 0 to 7 are at the hub, and servers 8 and 9 are two camps. */
 class CampUplinkTest {
@@ -70,6 +71,14 @@ class CampUplinkTest {
         hub.forEach(server -> server.getProcess().setPaused(true));
 
         assertThat(fixture.exchangeMessages(roomId, 8, 9)).isLessThan(maxConvergenceMillis);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "camps that reach each other wait two periods for a hub that has answered in the heal",
+            withExceptions = AssertionError.class)
+    void hubThatFallsSilentInAHealDelaysCampsNoLongerThanOneThatWasSilentBefore() {
+        campsDoNotWaitForTheHandshakeTimeoutsOfAPausedHub(3000, 6000);
     }
 
     /** TCP would send whatever the socket has taken ahead of the smallest gap, and without a grant. */

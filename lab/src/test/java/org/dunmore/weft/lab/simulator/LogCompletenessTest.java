@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 6 loses its disk. Three of the six others are its replicas. */
 @Tag("slow")
@@ -126,6 +127,26 @@ class LogCompletenessTest {
         simulation.runFor(60_000);
 
         assertThat(server.getNode().getRecovery().mayLackEvents(null)).isEqualTo(sharesRoom);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the old copy's roster names no later replica, so no other server is awaited",
+            withExceptions = AssertionError.class)
+    void replacedReplicasDoNotCompleteTheLog() {
+        List<SimulatedServer> replaced = owner.listHolders();
+        replaced.forEach(SimulatedServer::cutPower);
+        owner.putRows(0, 1, "second");
+        simulation.runFor(900_000);
+        others.stream().filter(SimulatedServer::isRunning).forEach(SimulatedServer::cutPower);
+        server.kill();
+        server.wipeDisk();
+        replaced.forEach(SimulatedServer::start);
+        server.start();
+        simulation.runFor(120_000);
+        assertThat(owner.readRows()).isEqualTo(Map.of(0, "first"));
+
+        assertThat(owner.getLog().mayLackRows()).as("mayLackRows").isTrue();
     }
 
     private void awaitCompleteLog() {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class ReadReceiptTest {
@@ -164,6 +165,20 @@ class ReadReceiptTest {
     @ParameterizedTest
     @CsvSource({"2000000, 50, 120", "64000, 140, 300", "16000, 560, 900"})
     void budgetFollowsTheCapacityOfAQuietLink(int bitsPerSecond, int minSeconds, int maxSeconds) {
+        assertThat(measureReceiptSeconds(bitsPerSecond, maxSeconds)).isBetween(minSeconds, maxSeconds);
+    }
+
+    /** The receipts have about 30 kB, and the link has 100 Mbit/s. */
+    @Test
+    @ExpectedToFail(
+            value = "the budget of receipts does not grow with the capacity of a fast link",
+            withExceptions = AssertionError.class)
+    void receiptsOfAFullRoomCrossAFastLinkWithinAMinute() {
+        assertThat(measureReceiptSeconds(100_000_000, 120)).isLessThanOrEqualTo(60);
+    }
+
+    /** Returns the time until the receipts of 248 readers have crossed the link, at most {@code maxSeconds + 1}. */
+    private int measureReceiptSeconds(int bitsPerSecond, int maxSeconds) {
         simulation
                 .getNetwork()
                 .addLink(simulation.selectServers(0), simulation.selectServers(1, 2, 3), bitsPerSecond, 600, 0);
@@ -187,8 +202,7 @@ class ReadReceiptTest {
             simulation.runFor(1000);
             seconds++;
         }
-
-        assertThat(seconds).isBetween(minSeconds, maxSeconds);
+        return seconds;
     }
 
     @Test

@@ -6,6 +6,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers 0 and 1 are metered camps without an address. Server 2 is a depot, and the others are at headquarters. */
 class RelaySearchTest {
@@ -31,11 +32,25 @@ class RelaySearchTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the idle budget of a metered server permits one probe in 2.5 s",
+            withExceptions = AssertionError.class)
+    void campsMeetAtTheOnlyOneOfSixtyRelaysThatReturns() {
+        for (long seed = 1; seed <= 4; seed++) {
+            assertCampsMeet(seed, DEPOT + 60, 90, _ -> "headquarters");
+        }
+    }
+
     private static void assertCampsMeet(long seed, int splitSeconds, IntFunction<String> siteByIndex) {
-        Simulation simulation = new Simulation(seed, 23);
+        assertCampsMeet(seed, 23, splitSeconds, siteByIndex);
+    }
+
+    private static void assertCampsMeet(long seed, int serverCount, int splitSeconds, IntFunction<String> siteByIndex) {
+        Simulation simulation = new Simulation(seed, serverCount);
         List<SimulatedServer> camps = simulation.selectServers(0, 1);
         List<SimulatedServer> depot = simulation.selectServers(DEPOT);
-        List<SimulatedServer> relays = simulation.getServers().subList(DEPOT, 23);
+        List<SimulatedServer> relays = simulation.getServers().subList(DEPOT, serverCount);
         List<SimulatedServer> headquarters = relays.subList(1, relays.size());
         relays.forEach(server -> server.setSite(siteByIndex.apply(server.getIndex())));
         simulation.getServers().forEach(server -> server.setSeeds(headquarters.subList(0, 1)));

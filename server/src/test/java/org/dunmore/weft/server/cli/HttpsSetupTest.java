@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpsSetupTest {
     private static final String ECDSA = "ec -pkeyopt ec_paramgen_curve:P-256";
@@ -66,6 +67,26 @@ class HttpsSetupTest {
             createFiles("https", ECDSA + " -days 5");
             assertThat(LocalFederation.runCommand(command))
                     .containsPattern("warning +clients +the HTTPS certificate expires");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "doctor reads the file, not the certificate that the listener presents",
+            withExceptions = AssertionError.class)
+    void doctorWarnsWhileTheServedCertificateExpiresSoon() throws Exception {
+        try (LocalFederation federation = new LocalFederation(directory)) {
+            federation.addServer("north");
+            federation.stopServer("north");
+            federation.editConfig("north", "# tls_certificate_file = \"", "tls_certificate_file = \"../");
+            federation.editConfig("north", "# tls_key_file = \"", "tls_key_file = \"../");
+            createFiles("https", ECDSA + " -days 2");
+            federation.startServer("north");
+
+            createFiles("https", ECDSA + " -days 90");
+
+            assertThat(LocalFederation.runCommand("doctor", "--config", federation.getConfigFile("north")))
+                    .containsPattern("warning +clients +.*HTTPS certificate");
         }
     }
 

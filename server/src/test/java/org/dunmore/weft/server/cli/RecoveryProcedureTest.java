@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The operator of north follows the steps of docs/guide/backup.md. */
@@ -45,12 +47,7 @@ class RecoveryProcedureTest extends FederationFixture {
 
     @Test
     void lateRestoreKeepsThePasswordThatTheOperatorSetAfterTheLoss() throws IOException {
-        createUser("amina", "first password");
-        runOn("north", "backup", directory.resolve("backup"));
-        federation.stopServer("north");
-        DataDirectories.deleteDirectory(directory.resolve("north/data"));
-        federation.startServer("north");
-        createUser("amina", "second password");
+        recreateUserAfterAWipe();
         JsonClient amina = logIn("amina", "second password");
 
         restoreBackup();
@@ -62,14 +59,7 @@ class RecoveryProcedureTest extends FederationFixture {
 
     @Test
     void movedServerWithANewKeyKeepsItsLogins() throws Exception {
-        addReplica();
-        federation.stopServer("north");
-        Path data = directory.resolve("north/data");
-        Path oldData = Files.move(data, directory.resolve("old"));
-        DataDirectories.createPrivateDirectory(data);
-        DataDirectories.copyFiles(oldData, data);
-
-        startWithNewKey();
+        moveServerAndReplaceKey();
 
         assertThat(alice.get("/joined_rooms").toString()).contains(roomId);
     }
@@ -97,6 +87,50 @@ class RecoveryProcedureTest extends FederationFixture {
         waitUntil(() -> getStatus().at("/server_log/complete").asBoolean());
         assertThat(alice.get("/rooms/" + leftId + "/messages?dir=b").path("chunk"))
                 .isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a restore during the recovery keeps the passwords that were set after the loss",
+            withExceptions = AssertionError.class)
+    void restoreAfterAnAcceptedLossLocksNoRecreatedAccount() throws Exception {
+        recreateUserAfterAWipe();
+        federation.createAdminClient("north").post("/data_loss/accept", Map.of());
+        waitUntil(() -> getStatus().at("/server_log/complete").asBoolean());
+
+        restoreBackup();
+
+        assertThat(getStatus().at("/server_log/locked_user_ids")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a moved data directory counts as incomplete until the old key's log is unlocked",
+            withExceptions = AssertionError.class)
+    void movedServerWithANewKeyAcceptsRegistrations() throws Exception {
+        moveServerAndReplaceKey();
+        waitUntil(() -> getStatus().at("/recovery/uncompared_servers").isEmpty());
+
+        assertThatCode(() -> federation.registerUser("north", "amina")).doesNotThrowAnyException();
+    }
+
+    private void recreateUserAfterAWipe() throws IOException {
+        createUser("amina", "first password");
+        runOn("north", "backup", directory.resolve("backup"));
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        federation.startServer("north");
+        createUser("amina", "second password");
+    }
+
+    private void moveServerAndReplaceKey() throws Exception {
+        addReplica();
+        federation.stopServer("north");
+        Path data = directory.resolve("north/data");
+        Path oldData = Files.move(data, directory.resolve("old"));
+        DataDirectories.createPrivateDirectory(data);
+        DataDirectories.copyFiles(oldData, data);
+        startWithNewKey();
     }
 
     private JsonClient addReplica() throws Exception {

@@ -4,20 +4,33 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
+import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.OverlayStore;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Opens what the releases with data formats 3, 5, 6 and 7 wrote. scripts/create-upgrade-fixture.py made the archives. */
@@ -74,6 +87,54 @@ class UpgradeTest {
             LocalFederation.runCommand("backup", directory.resolve("new-backup"), "--config", config);
             federation.stopServer("north");
             assertThat(LocalFederation.runCommand("verify", "--config", config)).contains("in " + roomCount + " rooms");
+        }
+    }
+
+    /** A mock of 0.3.0's admin API offers that release's backup as its checkpoint. */
+    @Test
+    @ExpectedToFail(
+            value = "the backup rewrites the rows of Table.RUNS in the current format, which 0.3.0 reports as damage",
+            withExceptions = AssertionError.class)
+    void backupOfARunningEarlierReleaseIsRefusedOrKeepsItsFormat() throws Exception {
+        extractFixture("format-6");
+        String checkpointName = Database.CHECKPOINT_PREFIX + 1;
+        Path checkpoint = directory.resolve("north/data").resolve(checkpointName);
+        DataDirectories.createPrivateDirectory(checkpoint);
+        DataDirectories.copyFiles(directory.resolve("backup"), checkpoint);
+        HttpServer admin =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.sendResponseHeaders(200, 0);
+                    Json.MAPPER.writeValue(
+                            exchange.getResponseBody(), Map.of("server_name", "north", "name", checkpointName));
+                    exchange.close();
+                });
+        Path config = directory.resolve("north/weft.toml");
+        Files.writeString(
+                config,
+                Files.readString(config)
+                        .replace(
+                                HostAndPort.format(
+                                        ServerConfig.load(config).admin().listen()),
+                                HostAndPort.format(admin.getAddress())));
+        admin.start();
+        try {
+            LocalFederation.runCommand("backup", directory.resolve("new-backup"), "--config", config);
+        } catch (ConfigException refusal) {
+            assertThat(refusal).hasMessageContaining("release");
+            return;
+        } finally {
+            admin.stop(0);
+        }
+
+        assertThat(readRunRows("new-backup")).isEqualTo(readRunRows("backup"));
+    }
+
+    private List<String> readRunRows(String backupName) {
+        try (Database database = Database.openForSalvage(directory.resolve(backupName))) {
+            OverlayStore store = new OverlayStore(database);
+            return store.listKeys(Table.RUNS.createKey()).stream()
+                    .map(key -> HexFormat.of().formatHex(requireNonNull(store.get(key))))
+                    .toList();
         }
     }
 

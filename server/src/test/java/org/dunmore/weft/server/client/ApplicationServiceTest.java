@@ -33,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class ApplicationServiceTest {
@@ -544,6 +545,27 @@ class ApplicationServiceTest {
                     .forEach(event -> bodies.add(event.at("/content/body").stringValue("")));
         }
         assertThat(bodies).containsOnlyOnce("before the move");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "events wait for a lost alias only if their room names no user of the service",
+            withExceptions = AssertionError.class)
+    void eventThatReturnsBeforeTheAliasOfARoomWithAFormerUserIsDelivered() throws InterruptedException {
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        takeAcceptedAttempt();
+        ApiFixture replica = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, server.store)))
+                .join();
+        replica.new User(amal.id, amal.accessToken)
+                .put("/directory/room/#sms_water:a.test", "{'room_id':'" + roomId + "'}")
+                .assertOk();
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = true);
+        amal.sendText(roomId, "early").assertOk();
+        ApiFixture.awaitScheduledTasks(1000);
+        server.gateway.returnRecords(server, replica.store);
+
+        assertThat(takeTextsUntil(amal, "last")).contains("early");
     }
 
     private void registerService(ApiFixture fixture, String serviceId) {

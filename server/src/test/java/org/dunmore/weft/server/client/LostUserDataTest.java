@@ -1,0 +1,35 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A restored server that no replica has answered must not report lost data as absent. */
+class LostUserDataTest {
+    private final ApiFixture lost = new ApiFixture("a.test");
+    private final User amal = lost.registerUser("amal");
+    private final MemoryStore backup = ApiFixture.submitToLoop(
+                    () -> CompletableFuture.completedFuture(lost.store.copy()))
+            .join();
+
+    @Test
+    @ExpectedToFail(value = "account data is read from the local rows only", withExceptions = AssertionError.class)
+    void lostAccountDataIsNotReportedAsAbsent() {
+        String path = "/user/" + amal.id + "/account_data/org.example.settings";
+        amal.put(path, "{'theme':'dark'}").assertOk();
+
+        assertThat(restoreBackup().get(path).status()).isIn(200, 503);
+    }
+
+    private User restoreBackup() {
+        ApiFixture restored = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(lost, backup)))
+                .join();
+        ApiFixture.runOnLoop(() -> restored.gateway.mayLackRows = true);
+        return restored.new User(amal.id, amal.accessToken);
+    }
+}

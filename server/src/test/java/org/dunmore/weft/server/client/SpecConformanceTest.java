@@ -1,0 +1,113 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Behavior that the announced versions of the Matrix client API specify. */
+class SpecConformanceTest {
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final User amal = server.registerUser("amal");
+    private final User bo = server.registerUser("bo");
+    private final String roomId = amal.createRoom("{'preset':'public_chat','room_alias_name':'ward'}");
+    private final String roomPath = "/rooms/" + roomId;
+
+    @Test
+    @ExpectedToFail(value = "events lack unsigned.membership", withExceptions = AssertionError.class)
+    void eventHasTheMembershipOfItsReader() {
+        String earlierId = amal.sendText(roomId, "before the join").getString("event_id");
+        bo.joinRoom(roomId).assertOk();
+        String laterId = amal.sendText(roomId, "after the join").getString("event_id");
+
+        assertThat(List.of(earlierId, laterId))
+                .map(id -> bo.get(roomPath + "/event/" + id)
+                        .assertOk()
+                        .at("/unsigned/membership")
+                        .asString(""))
+                .containsExactly("leave", "join");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the sync omits a room whose invite the client has not received",
+            withExceptions = AssertionError.class)
+    void inviteAndRejectionBetweenTwoSyncsGiveALeave() {
+        String token = bo.get("/sync").getString("next_batch");
+        amal.changeMembership(roomId, "invite", bo.id).assertOk();
+        bo.post(roomPath + "/leave", "{}").assertOk();
+
+        assertThat(bo.get("/sync?since=" + token).assertOk().at("/rooms/leave").propertyNames())
+                .containsExactly(roomId);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the deletion of an alias does not update m.room.canonical_alias",
+            withExceptions = AssertionError.class)
+    void deletedAliasIsNoLongerCanonical() {
+        amal.delete("/directory/room/#ward:a.test", "").assertOk();
+
+        assertThat(server.getStateContent(roomId, "m.room.canonical_alias", "")).doesNotContain("#ward:a.test");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only local aliases are validated", withExceptions = AssertionError.class)
+    void canonicalAliasThatItsRemoteServerLacksIsRefused() {
+        server.gateway.reachablePeers.put("b.test", new ApiFixture("b.test").gateway);
+        amal.get("/directory/room/#absent:b.test").assertError(404, "M_NOT_FOUND");
+
+        amal.put(roomPath + "/state/m.room.canonical_alias", "{'alias':'#absent:b.test'}")
+                .assertError(400, "M_BAD_ALIAS");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a join copies only the reason from its request", withExceptions = AssertionError.class)
+    void joinKeepsCustomContent() {
+        bo.post("/join/" + roomId, "{'org.example.role':'nurse'}").assertOk();
+
+        assertThat(server.getStateContent(roomId, "m.room.member", bo.id)).contains("'org.example.role':'nurse'");
+    }
+
+    @Test
+    @ExpectedToFail(value = "each state PUT creates an event", withExceptions = AssertionError.class)
+    void repeatedStatePutReturnsTheFirstEvent() {
+        String path = roomPath + "/state/m.room.topic";
+        String firstId = amal.put(path, "{'topic':'water'}").getString("event_id");
+
+        assertThat(amal.put(path, "{'topic':'water'}").getString("event_id")).isEqualTo(firstId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "invalid UTF-8 gets M_BAD_JSON", withExceptions = AssertionError.class)
+    void invalidUtf8IsNotJson() {
+        byte[] body = {'{', '"', 'a', '"', ':', '"', (byte) 0x81, '"', '}'};
+
+        amal.startRequest("PUT", roomPath + "/send/m.room.message/1", body)
+                .join()
+                .assertError(400, "M_NOT_JSON");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the join rule restricted is accepted, and treated as invite",
+            withExceptions = AssertionError.class)
+    void restrictedJoinRuleIsRefusedOrAdmitsAMemberOfTheSpace() {
+        String spaceId = amal.createRoom("{'preset':'public_chat','creation_content':{'type':'m.space'}}");
+        bo.joinRoom(spaceId).assertOk();
+
+        Reply creation = amal.post(
+                "/createRoom",
+                "{'initial_state':[{'type':'m.room.join_rules','state_key':'','content':{'join_rule':'restricted',"
+                        + "'allow':[{'type':'m.room_membership','room_id':'" + spaceId + "'}]}}]}");
+
+        if (creation.status() == 200) {
+            bo.joinRoom(creation.getString("room_id")).assertOk();
+        } else {
+            assertThat(creation.body().path("error").asString("")).contains("restricted");
+        }
+    }
+}
