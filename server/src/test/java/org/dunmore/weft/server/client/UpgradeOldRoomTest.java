@@ -21,7 +21,6 @@ class UpgradeOldRoomTest extends UpgradeFixture {
     private final String roomId = createRoom(DEFAULT_VERSION, 150);
 
     @Test
-    @ExpectedToFail(value = "the copier excludes every backward copy", withExceptions = AssertionError.class)
     void laterUpgradeCopiesABanFromAnEndedReplacement() {
         String endedId = upgradeAndMove(roomId);
         moderator.changeMembership(endedId, "ban", member.id).assertOk();

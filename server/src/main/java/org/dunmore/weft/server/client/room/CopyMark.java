@@ -151,6 +151,15 @@ record CopyMark(ObjectNode json) {
         return json.has("backward");
     }
 
+    /** Returns whether this marks a backward copy whose {@code basis} names a room that {@code roomFinder} finds. */
+    boolean isBackwardFrom(Function<RoomId, @Nullable Room> roomFinder) {
+        return isBackward()
+                && json.path("basis").propertyStream().anyMatch(entry -> {
+                    RoomId roomId = UpgradeLinks.parseRoomId(entry.getKey());
+                    return roomId != null && roomFinder.apply(roomId) != null;
+                });
+    }
+
     int getOmissionCount() {
         return json.path("omissions").intValue(0);
     }

@@ -107,10 +107,11 @@ final class WriteIndex {
 
     private void addSourceEvent(StateWrite write, @Nullable CopyMark mark) {
         StateEvent event = write.event();
-        // Such a seal voids only the forks of the old room that evade that event. Its copy would void everything.
+        // A backward copy from a room outside the graph counts as a write, because the merge lacks its original.
+        // A seal with ignored_event voids only the old room's forks that evade that event. Its copy would void all.
         excludedEvents.set(
                 event.getIndex(),
-                (mark != null && mark.isBackward())
+                (mark != null && mark.isBackwardFrom(roomFinder))
                         || (event.getType().equals(EventTypes.SEAL)
                                 && Contents.parseContent(write.getBody()).has("ignored_event")));
         if (node.snapshotFrontiers().stream().allMatch(write::isIncludedIn)) {
