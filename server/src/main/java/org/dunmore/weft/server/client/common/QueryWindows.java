@@ -10,8 +10,8 @@ import java.util.function.BiFunction;
 import org.dunmore.weft.federation.RemoteFailureException;
 
 /**
- * Limits the unanswered queries of each type to each server. A peer charges for the bytes of its responses, and all other
- * messages of this server wait behind the queries that it throttles.
+ * Limits the unanswered queries of each type to each server, except key claims. A peer charges for the bytes of its
+ * responses, and all other messages of this server wait behind the queries that it throttles.
  */
 final class QueryWindows {
     private static final int WINDOW_BYTES = 32 << 10;
@@ -41,6 +41,10 @@ final class QueryWindows {
     }
 
     CompletableFuture<byte[]> sendQuery(String serverName, String type, byte[] request) {
+        if (type.equals(RemoteQueries.KEY_CLAIM_TYPE)) {
+            // A window delays a burst by many round trips, and a claim that times out returns no one-time key.
+            return sender.apply(serverName, request);
+        }
         Key key = new Key(serverName, type);
         Window window = windows.computeIfAbsent(key, _ -> new Window());
         Query query = new Query(request, new CompletableFuture<>());

@@ -17,6 +17,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** JSON requests between servers, for data that one server owns. docs/reference/client-api.md lists the query types. */
 public final class RemoteQueries {
+    public static final String KEY_CLAIM_TYPE = "claim_keys";
+
     /** The error of a handler whose answer is not ready. The asking server repeats the query. */
     private static final String PENDING_CODE = "M_LIMIT_EXCEEDED";
 

@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The keys of other servers' users: their replicated records, and the one-time keys that a reachable origin issues. */
 final class RemoteKeys {
-    static final String CLAIM_QUERY = "claim_keys";
+    static final String CLAIM_QUERY = RemoteQueries.KEY_CLAIM_TYPE;
 
     private static final long CLAIM_TIMEOUT_MILLIS = 2000;
 

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The peer answers each query after one round trip, and the link has no rate limit. */
 class SatelliteQueryTest {
@@ -26,7 +25,6 @@ class SatelliteQueryTest {
     });
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void concurrentKeyClaimsOfManyUsersSucceed() {
         channel.freezeTime();
         List<CompletableFuture<byte[]>> responses = Stream.generate(
