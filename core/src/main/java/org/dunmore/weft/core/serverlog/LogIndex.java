@@ -21,9 +21,9 @@ public final class LogIndex {
     /** The log keeps this many of the latest deletions. Older ones move to {@link Table#EXPIRED_DELETIONS}, on this disk alone. */
     static final int MAX_DELETION_COUNT = 65_536;
 
-    /** The deletions of these tables stay in the log, so that a credential remains revoked after the loss of this disk too. */
-    private static final Set<Table> CREDENTIAL_TABLES =
-            EnumSet.of(Table.DEVICES, Table.ACCESS_TOKENS, Table.REGISTRATION_TOKENS, Table.DEVICE_KEYS);
+    /** The deletions of these tables stay in the log. After the loss of this disk, a returned credential would work, and a returned tombstone would discard a room. */
+    private static final Set<Table> PERMANENT_DELETION_TABLES =
+            EnumSet.of(Table.DEVICES, Table.ACCESS_TOKENS, Table.REGISTRATION_TOKENS, Table.DEVICE_KEYS, Table.ROOM_TOMBSTONES);
 
     /** A larger log expires those too. A user's logouts could otherwise take it to the size at which replicas refuse every change. */
     static final long MAX_BYTES_WITH_OLD_DELETIONS = 224L << 20;
@@ -285,7 +285,7 @@ public final class LogIndex {
     }
 
     private boolean staysInLog(Entry deletion) {
-        return CREDENTIAL_TABLES.contains(ReplicatedStore.findReplicatedTable(deletion.key))
+        return PERMANENT_DELETION_TABLES.contains(ReplicatedStore.findReplicatedTable(deletion.key))
                 && byteCount < MAX_BYTES_WITH_OLD_DELETIONS;
     }
 

@@ -73,11 +73,15 @@ public final class Seals {
     void updateState(RoomState oldState, BiConsumer<@Nullable StateEvent, @Nullable StateEvent> listener) {
         RoomState newState = room.getCurrentState();
         Set<String> changedKeys = new TreeSet<>();
-        newState.forEachSealDifference(
-                oldState,
-                (oldSeal, newSeal) -> changedKeys.add(
-                        requireNonNull(newSeal == null ? oldSeal : newSeal).getStateKey()));
+        // These need no lookup by their keys, which would fill the caches with an entry for each sealed user.
+        Map<String, StateEvent> soleSealsByKey = new HashMap<>();
         StateGraph graph = room.getStateGraph();
+        newState.forEachSealDifference(oldState, (oldSeal, newSeal) -> {
+            changedKeys.add(requireNonNull(newSeal == null ? oldSeal : newSeal).getStateKey());
+            if (newSeal != null && graph.isOnlyEventOfKey(newSeal)) {
+                soleSealsByKey.put(newSeal.getStateKey(), newSeal);
+            }
+        });
         if (state.size() > 0 && ConcurrentSeals.hasRegisters(room)) {
             Stream.of(
                             IntStream.range(stateEventCount, graph.getCommittedEventCount())
@@ -93,6 +97,11 @@ public final class Seals {
             state = newState;
         }
         for (String stateKey : changedKeys) {
+            StateEvent soleSeal = soleSealsByKey.get(stateKey);
+            if (soleSeal != null) {
+                listener.accept(null, soleSeal);
+                continue;
+            }
             Set<StateEvent> oldSeals = new LinkedHashSet<>(listSeals(oldState, stateKey));
             int[] indexes = ConcurrentSeals.listSeals(room, stateKey).stream()
                     .mapToInt(StateEvent::getIndex)

@@ -41,12 +41,13 @@ final class AdminClient implements AutoCloseable {
                 .put("username", username)
                 .put("password", password)
                 .toString());
-        try {
-            openResponse(server, createRequest(server, "/users/reset_password").POST(body))
-                    .close();
-        } catch (IOException _) {
-            // An unknown account gets 404, or 503 while a replica may still return it.
+        HttpRequest reset = createRequest(server, "/users/reset_password").POST(body).build();
+        HttpResponse<String> response = client.send(reset, HttpResponse.BodyHandlers.ofString());
+        // An unknown account gets 404, or 503 while a replica may still return it.
+        if (response.statusCode() == 404 || response.statusCode() == 503) {
             openResponse(server, createRequest(server, "/users").POST(body)).close();
+        } else if (response.statusCode() != 200) {
+            throw createStatusError(server, reset, response.statusCode(), response.body());
         }
     }
 
@@ -68,10 +69,13 @@ final class AdminClient implements AutoCloseable {
             return response.body();
         }
         try (InputStream body = response.body()) {
-            String message = "server %d answered %s with status %d: %s"
-                    .formatted(server.index(), request, response.statusCode(), new String(body.readAllBytes(), UTF_8));
-            throw response.statusCode() == 404 ? new FileNotFoundException(message) : new IOException(message);
+            throw createStatusError(server, request, response.statusCode(), new String(body.readAllBytes(), UTF_8));
         }
+    }
+
+    private static IOException createStatusError(ServerEndpoint server, HttpRequest request, int status, String body) {
+        String message = "server %d answered %s with status %d: %s".formatted(server.index(), request, status, body);
+        return status == 404 ? new FileNotFoundException(message) : new IOException(message);
     }
 
     @Override

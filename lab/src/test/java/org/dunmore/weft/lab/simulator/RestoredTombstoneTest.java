@@ -7,7 +7,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The backup of server 1 has the tombstone of a room that it has since joined again, and of which it is the only server. */
 @Tag("slow")
@@ -20,8 +19,7 @@ class RestoredTombstoneTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the backup's tombstone discards the chunks", withExceptions = AssertionError.class)
-    void roomReturnsAfterTheDeletionOfItsTombstoneHasLeftTheLog() {
+    void roomReturnsAfterManyLaterDeletions() {
         assertRoomReturns(MAX_LOGGED_DELETION_COUNT + 500);
     }
 
