@@ -84,6 +84,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [rooms-with-gaps](rooms-with-gaps.md): Serving a room whose events wait behind destroyed ones.
 - [room-recovery](room-recovery.md): Getting rooms back by a paged list, with proofs on request.
 - [server-log](server-log.md): Encrypted copies of accounts and single-server rooms on other servers.
+- [deletion-records](deletion-records.md): Remembering a deletion beyond any replica's absence.
+- [log-completeness](log-completeness.md): One stored state for whether replicated rows may be missing.
+- [table-declarations](table-declarations.md): Each table declares what a restore, a rebuild and a room's deletion do with it.
 - [erasure](erasure.md): Destroying redacted content wherever it is stored. **Partly superseded** by [erasure-quarantine](erasure-quarantine.md).
 - [erasure-quarantine](erasure-quarantine.md): A quarantine before an erasure, in place of evidence rules.
 - [proof-pulls](proof-pulls.md): Servers without a member pull erasure proofs.

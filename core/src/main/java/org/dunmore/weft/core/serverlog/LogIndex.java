@@ -22,8 +22,8 @@ public final class LogIndex {
     static final int MAX_DELETION_COUNT = 65_536;
 
     /** The deletions of these tables stay in the log. After the loss of this disk, a returned credential would work, and a returned tombstone would discard a room. */
-    private static final Set<Table> PERMANENT_DELETION_TABLES =
-            EnumSet.of(Table.DEVICES, Table.ACCESS_TOKENS, Table.REGISTRATION_TOKENS, Table.DEVICE_KEYS, Table.ROOM_TOMBSTONES);
+    private static final Set<Table> PERMANENT_DELETION_TABLES = EnumSet.of(
+            Table.DEVICES, Table.ACCESS_TOKENS, Table.REGISTRATION_TOKENS, Table.DEVICE_KEYS, Table.ROOM_TOMBSTONES);
 
     /** A larger log expires those too. A user's logouts could otherwise take it to the size at which replicas refuse every change. */
     static final long MAX_BYTES_WITH_OLD_DELETIONS = 224L << 20;

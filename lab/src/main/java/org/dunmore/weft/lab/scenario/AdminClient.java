@@ -41,7 +41,8 @@ final class AdminClient implements AutoCloseable {
                 .put("username", username)
                 .put("password", password)
                 .toString());
-        HttpRequest reset = createRequest(server, "/users/reset_password").POST(body).build();
+        HttpRequest reset =
+                createRequest(server, "/users/reset_password").POST(body).build();
         HttpResponse<String> response = client.send(reset, HttpResponse.BodyHandlers.ofString());
         // An unknown account gets 404, or 503 while a replica may still return it.
         if (response.statusCode() == 404 || response.statusCode() == 503) {
