@@ -32,9 +32,6 @@ class ServiceAliasRestoreTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the backup's open range is closed at the end of the recovered log",
-            withExceptions = AssertionError.class)
     void restoreGivesNoEventFromAfterTheDeletionOfTheAlias() throws Exception {
         alice.sendRequest("PUT", ALIAS_PATH, Map.of("room_id", roomId));
         runOn("north", "backup", directory.resolve("backup"));

@@ -135,11 +135,31 @@ final class EventSelector {
         }
         if (aliasRanges.matchesAny(aliasFinder.apply(room.getId()))) {
             aliasRanges.adoptAlias(room);
+            if (!serverLog.mayLackRows()) {
+                aliasRanges.confirmLength(room);
+            }
         } else if (!serverLog.mayLackRows()
                 && room.getStateGraph().listEventsOfKey("m.room.tombstone", "").isEmpty()) {
-            aliasRanges.setFollowed(room, false, room.getLength());
+            // A request closes its range itself, so the deletion of this alias has returned from the server log.
+            aliasRanges.setFollowed(room, false, aliasRanges.getConfirmedEndPosition(room));
         }
-        return aliasRanges.listBounds(room);
+        IntList bounds = aliasRanges.listBounds(room);
+        if (mayLackAliasDeletion(room)) {
+            bounds.add(aliasRanges.getConfirmedEndPosition(room));
+        }
+        return bounds;
+    }
+
+    private boolean mayLackAliasDeletion(Room room) {
+        return mayLackAliases() && aliasRanges.hasConfirmedOpenRange(room);
+    }
+
+    /** Returns whether the service follows {@code room} only by an alias whose deletion the server log can still return. */
+    boolean awaitsAliasConfirmation(Room room) {
+        return mayLackAliasDeletion(room)
+                && !service.rooms().containsId(room.getId().toString())
+                && updateMembers(room).userIds.stream()
+                        .noneMatch(userId -> room.getCurrentState().getMembership(userId) == Membership.JOIN);
     }
 
     /** Accepts what arrived while a user was joined, and that user's client gets. That includes events which are concurrent with the join. */

@@ -78,6 +78,7 @@ final class RoomTransactions {
             return !room.isDeleted()
                     && (transactions.isReturning(room)
                             || transactions.selector.awaitsMove(room)
+                            || transactions.selector.awaitsAliasConfirmation(room)
                             || (!hasOpenTransaction() && transactions.gapWaits.pollGap(room)));
         }
 

@@ -51,9 +51,10 @@ public final class ServiceAliases {
 
     /** Call it when a request has added or deleted {@code alias}, with the remaining {@code aliases} of {@code room}. */
     public void recordChange(Room room, String alias, List<String> aliases) {
-        streamRanges()
-                .filter(ranges -> ranges.matchesAny(List.of(alias)))
-                .forEach(ranges -> ranges.setFollowed(room, ranges.matchesAny(aliases), room.getLength()));
+        streamRanges().filter(ranges -> ranges.matchesAny(List.of(alias))).forEach(ranges -> {
+            ranges.setFollowed(room, ranges.matchesAny(aliases), room.getLength());
+            ranges.confirmLength(room);
+        });
     }
 
     private Stream<AliasRanges> streamRanges() {
