@@ -145,7 +145,7 @@ public final class MediaService {
                     && ((isUploader && !erased)
                             || context.rights().hasRight(id, reader)
                             || uploadStatus == MediaMessage.Status.AVAILABLE
-                            || uncitedFiles.hasGrant(id))) {
+                            || uncitedFiles.hasValidGrant(id))) {
                 return completedFuture(manifest);
             }
             // No peer can know better than this server whether a local sender could read the file.
@@ -366,7 +366,10 @@ public final class MediaService {
                             formerBody.sender(), context.node().getServerName());
             boolean mayEndRetention = context.files().isRetained(id)
                     && formerBody.sender().equals(context.files().findUploader(id));
-            if (mayEndRetention || (wasVerified ? !isCited(id) : mayBeUpload && !hasCitation(id))) {
+            // A copy that was fetched by its ID is cached without a verified citation.
+            boolean wasCachedById =
+                    uncitedFiles.revokeGrant(id) && context.files().findUploader(id) == null;
+            if (mayEndRetention || ((wasVerified || wasCachedById) ? !isCited(id) : mayBeUpload && !hasCitation(id))) {
                 context.node().store().put(createDeletionKey(id), new byte[0]);
                 deleteAfterSync(id);
             }

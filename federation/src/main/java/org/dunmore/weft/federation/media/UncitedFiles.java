@@ -73,8 +73,8 @@ final class UncitedFiles {
         revokeGrant(id);
     }
 
-    /** Returns whether another server has supplied the file for its ID, so that a cached copy needs no request. */
-    boolean hasGrant(MediaId id) {
+    /** Returns whether another server has supplied the file for its ID. */
+    private boolean hasGrant(MediaId id) {
         return store.get(createKey(Table.FILE_GRANTS, id)) != null;
     }
 
@@ -85,10 +85,18 @@ final class UncitedFiles {
         }
     }
 
-    private void revokeGrant(MediaId id) {
-        if (hasGrant(id)) {
+    /** Returns whether a cached copy needs no request. Any citation, verified or not, may have ended the right at the origin. */
+    boolean hasValidGrant(MediaId id) {
+        return hasGrant(id) && index.listCitationsAfter(id, null, 1).isEmpty();
+    }
+
+    /** Returns whether the file had a grant. */
+    boolean revokeGrant(MediaId id) {
+        boolean hadGrant = hasGrant(id);
+        if (hadGrant) {
             store.delete(createKey(Table.FILE_GRANTS, id));
         }
+        return hadGrant;
     }
 
     private boolean isUpload(MediaId id) {

@@ -18,9 +18,6 @@ class FileRightByIdTest extends FederationFixture {
     private static final byte[] CONTENT = MediaTest.createContent(1000);
 
     @Test
-    @ExpectedToFail(
-            value = "a grant answers the member's request, so the citation is never verified and the grant stays",
-            withExceptions = AssertionError.class)
     void redactionEndsTheRightOnAMemberServerThatFetchedTheFileByItsId() throws Exception {
         JsonClient bob = addSouth();
         String uri = uploadFile(alice, CONTENT);
@@ -91,6 +88,20 @@ class FileRightByIdTest extends FederationFixture {
         federation.stopServer("north");
 
         assertThat(pollDownloadStatus(carol, uri)).isEqualTo(200);
+    }
+
+    @Test
+    void redactionOfAnUnverifiedCitationEndsTheRightOnAMemberServer() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(200);
+        String eventId = citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
+        awaitEqualRooms();
+
+        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(404);
     }
 
     /** Repeats the download for at least 20 s, or until it succeeds, and returns the last status. */
