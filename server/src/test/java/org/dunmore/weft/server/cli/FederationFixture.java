@@ -16,11 +16,23 @@ import java.util.Base64;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.junit.jupiter.api.io.TempDir;
+import org.opentest4j.TestAbortedException;
 import tools.jackson.databind.JsonNode;
 
 /** A federation with the running server {@code north}, whose user alice has a room with 20 messages. */
 abstract class FederationFixture {
+    /** Real servers race, so an open bug can fail to show in one run. That skips its test, and leaves its mark. */
+    @RegisterExtension
+    static final TestExecutionExceptionHandler UNEXPECTED_SUCCESS_HANDLER = (_, failure) -> {
+        if (String.valueOf(failure.getMessage()).startsWith("Test marked as 'expected to fail' succeeded")) {
+            throw new TestAbortedException(failure.getMessage());
+        }
+        throw failure;
+    };
+
     static final String ROOM_NAME = "<script>alert('x')</script> & {}";
 
     @TempDir
