@@ -8,4 +8,9 @@ Each file in [`bugs/`](bugs) has its fix's cost in formats and availability. Thi
 | Second stage | 1.86, 1.82, 1.96 | 2.02, 1.92 |
 
 The third run of 92f58309 has no figure: it reached a limit of 130 s while its checker ran, and its virtual machine had waited 444 s for the host's CPUs.
-The same limit ended all six runs of `heal-pair` in their set-up.
+
+| `heal-pair` with `--concurrent-fills --no-checker --fill-rate 10000`, s | f9e41ccd | 383ead46 |
+|---|---|---|
+| Heal | 0.70, 0.73 | 0.84, 0.76, 0.84 |
+
+A limit of 55 s cut off the figure of one run of f9e41ccd. The heal is about 0.1 s slower, and the cause is not traced. Unread counts now read every text, for mentions by name, which is a candidate.
