@@ -38,3 +38,17 @@ A mark names a length of the log, and an import assigns new positions, so a rebu
 | **The tips of its prefix** | Chosen. The new mark covers the longest prefix of their ancestors, so it can only be too short |
 
 It stores an age and no start, because the new store has another clock. Marks whose ages differ by under 1/64 are merged.
+
+## What expired in another log
+
+A prefix describes expiry only in the log whose arrivals it measured. An import after a rebuild, and a join, produce another order.
+
+| The expired set is named by | Fault |
+|---|---|
+| Its last event, and every position before that | Hides the messages that users sent during a gap, and nothing until that event returns |
+| Its tips and their ancestors | A running client reads the messages of each pack that arrives before the tips |
+| The sequence of each origin | An origin reuses sequences after a loss, so its new messages are hidden |
+| **The sequence and the latest timestamp of each origin** | Chosen. It holds for each event as it arrives. The first own event that a clock step puts within both bounds is recorded, and exempts its branch |
+
+A joining server takes the sequences from a member and the timestamp from its own clock. With timestamps alone, a clock that is a day ahead would hide a day of history; with the member's word alone, a hostile member could.
+Erasure uses neither: only an origin's own running time.

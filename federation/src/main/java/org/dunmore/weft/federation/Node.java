@@ -481,6 +481,9 @@ public final class Node implements Protocol, RoomGateway {
                         invites.listSourceNames(userId, roomId),
                         Stream.concat(invites.streamWithdrawingServers(userId, roomId), candidateServers.stream())
                                 .toList())
+                .thenCompose(_ -> eraser == null
+                        ? CompletableFuture.completedFuture(null)
+                        : eraser.fetchExpiry(roomId, peers.getConnections()))
                 .thenCompose(_ -> invites.findInviteId(userId, roomId)
                         .map(inviteId -> joinFetcher.awaitInvite(roomId, userId, inviteId))
                         .orElseGet(() -> CompletableFuture.completedFuture(null)));

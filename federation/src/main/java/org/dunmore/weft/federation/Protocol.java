@@ -44,6 +44,7 @@ public interface Protocol {
             InviteRedaction.FEATURE,
             Message.RoomDigests.FEATURE,
             Message.Pull.FEATURE,
+            Message.Pull.EXPIRY_FEATURE,
             Message.RangeRequest.FEATURE,
             Message.InviteReport.FEATURE,
             Message.InviteDecline.FEATURE,

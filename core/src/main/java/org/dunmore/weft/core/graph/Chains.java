@@ -26,7 +26,7 @@ public final class Chains {
     private static final int SAMPLE_WINDOW = 1024;
 
     /** The window in a large append, where the samples of 75 origins would be most of the store's writes. */
-    private static final int BULK_SAMPLE_WINDOW = 4096;
+    static final int BULK_SAMPLE_WINDOW = 4096;
 
     private static final int MIN_TIP_FILTER_LENGTH = 16;
     private static final int MAX_TIP_FILTER_LENGTH = 256;

@@ -73,6 +73,32 @@ public final class EventSet {
         return past;
     }
 
+    /** Returns the events below {@code endPosition}. It reads at most {@link Chains#BULK_SAMPLE_WINDOW} rows. */
+    public static EventSet computeLogPrefix(Room room, int endPosition) {
+        EventSet prefix = new EventSet(room);
+        Chains chains = room.getChains();
+        for (int index = 0; index < chains.getBranchCount(); index++) {
+            Branch branch = chains.getBranch(index);
+            int lowSequence = branch.getFirstPosition() < endPosition ? branch.getFirstSequence() : 0;
+            for (int highSequence = lowSequence == 0 ? 0 : branch.getHeadSequence(); lowSequence < highSequence; ) {
+                int middleSequence = (lowSequence + highSequence + 1) >>> 1;
+                if (chains.findSamplePosition(branch, middleSequence) < endPosition) {
+                    lowSequence = middleSequence;
+                } else {
+                    highSequence = middleSequence - 1;
+                }
+            }
+            prefix.maxSequences[index] = lowSequence;
+        }
+        // A branch's first event from endPosition on is a sample, unless it lies in this window.
+        int scanEndPosition = Math.min(room.getLength(), endPosition + Chains.BULK_SAMPLE_WINDOW);
+        for (int position = endPosition; position < scanEndPosition; position++) {
+            StoredEvent event = room.getEvent(position);
+            prefix.truncateBranch(event.getBranchIndex(), event.getSequence() - 1);
+        }
+        return prefix;
+    }
+
     /** Returns whether no row below {@code position} can add to this causal past. */
     private boolean settleBranches(List<Branch> branchesByHeadPosition, BitSet reachedBranches, int position) {
         addCitedBranches(branchesByHeadPosition);

@@ -212,7 +212,7 @@ public final class LogSalvage implements RowContext {
     /** Writes the room's {@link SalvagedArrival}s to {@code target}, and its {@link SalvagedExpiry} if any event has expired. */
     public void salvageRetention(RoomId roomId, KeyValueStore target) {
         SalvagedArrival.salvageArrivals(store, roomNumber, rows, target, roomId);
-        SalvagedExpiry.salvageExpiry(store, roomNumber, this::getId, target, roomId);
+        SalvagedExpiry.salvageExpiry(store, roomNumber, rows, originsByIndex::get, target, roomId);
     }
 
     @Override

@@ -195,6 +195,11 @@ public final class RoomRegistry {
         typeListeners.merge(type, listener, BiConsumer::andThen);
     }
 
+    /** Returns whether the running listener was called for one event that this server has just authored. */
+    public boolean isAppendingOwnEvent() {
+        return appendingOwnEvent;
+    }
+
     /** Like {@link #addTypeListener}, but only for imported events with a local sender, which a data loss had removed. */
     public void addReturnedEventListener(String type, BiConsumer<Room, StoredEvent> listener) {
         addTypeListener(type, (room, event) -> {

@@ -66,7 +66,8 @@ public record SalvagedArrival(List<EventId> tipIds, long ageMillis) {
                             .toList(),
                     mark.getValue()));
         }
-        if (!arrivals.isEmpty()) {
+        // The arrivals of an earlier replaced store, whose events are still waiting, take precedence.
+        if (!arrivals.isEmpty() && source.get(createKey(roomId)) == null) {
             target.put(
                     createKey(roomId),
                     new ByteWriter()

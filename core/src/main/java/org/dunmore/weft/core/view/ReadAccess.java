@@ -27,7 +27,7 @@ public final class ReadAccess {
     private final Ancestry ancestry;
     private final String userId;
     private final boolean restrictedRoom;
-    private final int expiredEndPosition;
+    private final ExpiredEvents expiredEvents;
     private final boolean followsLog;
     private final @Nullable StateEvent memberEvent;
     private final @Nullable StateEvent departure;
@@ -51,9 +51,9 @@ public final class ReadAccess {
             Ancestry ancestry,
             String userId,
             boolean restrictedRoom,
-            int expiredEndPosition,
+            ExpiredEvents expiredEvents,
             boolean followsLog) {
-        this.expiredEndPosition = expiredEndPosition;
+        this.expiredEvents = expiredEvents;
 
         this.followsLog = followsLog;
         this.settings = settings;
@@ -76,7 +76,7 @@ public final class ReadAccess {
     public ReadAccess extendToLogPrefix() {
         return departure == null
                 ? this
-                : new ReadAccess(settings, ancestry, userId, restrictedRoom, expiredEndPosition, true);
+                : new ReadAccess(settings, ancestry, userId, restrictedRoom, expiredEvents, true);
     }
 
     /** Returns the user's member event in the current state, unless it is {@linkplain Room#isMemberHidden hidden}. */
@@ -119,22 +119,24 @@ public final class ReadAccess {
 
     /** Returns true only if {@link #canSee} holds for every position from {@code startPosition} on. */
     public boolean canSeeAllFrom(int startPosition) {
-        return isJoined() && !restrictedRoom && startPosition >= expiredEndPosition;
+        return isJoined() && !restrictedRoom && startPosition >= expiredEvents.getEndPosition();
     }
 
-    /** Returns the position below which the room's retention policy hides every message. */
-    public int getExpiredEndPosition() {
-        return expiredEndPosition;
+    public ExpiredEvents getExpiredEvents() {
+        return expiredEvents;
     }
 
     public boolean canSee(int position) {
-        if (canSeeAllFrom(position)) {
+        return canSeeAllFrom(position)
+                || (!expiredEvents.containsEvent(room.getEvent(position)) && canSeeIgnoringExpiry(position));
+    }
+
+    /** As {@link #canSee} without a retention policy, so it holds for each event that the user's clients may have kept. */
+    public boolean canSeeIgnoringExpiry(int position) {
+        if (isJoined() && !restrictedRoom) {
             return true;
         }
         StoredEvent event = room.getEvent(position);
-        if (position < expiredEndPosition && !event.isState() && !event.isMerge()) {
-            return false;
-        }
         if (memberEvent != null && memberEvent.getPosition() == position) {
             return true;
         }

@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import java.time.Duration;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.SalvagedExpiry;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -9,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Which {@code m.room.retention} events count (docs/reference/retention.md). */
 public final class RetentionPolicies {
-    public static final String EVENT_TYPE = "m.room.retention";
+    public static final String EVENT_TYPE = SalvagedExpiry.POLICY_TYPE;
     public static final String MAX_LIFETIME = "max_lifetime";
 
     private static final long MAX_LIFETIME_MILLIS = Duration.ofDays(36_500).toMillis();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * This server's append-only list of events that it may have shown in full, and that a state change has since made void
  * or redacted. Clients that hold them need a synthetic redaction. It also lists the events that it omitted
- * because of a provisional seal that has since been lifted. The search runs in slices.
+ * because of a provisional seal that has since been lifted, and the changes by a retention policy. The search runs in slices.
  */
 public final class Retractions {
     private static final int SWEEP_SLICE_COUNT = 4096;
@@ -50,14 +50,30 @@ public final class Retractions {
 
     private boolean reviewScheduled;
 
-    /** What a client whose cursor has passed the target needs. */
+    /** What a client whose cursor has passed the target needs. The order is part of the data format. */
     public enum Kind {
-        /** A synthetic redaction. */
-        REDACTION,
         /** The target, which was void from its arrival until a lift. */
         DELIVERY,
         /** A new timeline: the client may hold the target, have redacted it, or have skipped it before a lift. */
-        TIMELINE_RESET
+        TIMELINE_RESET,
+        /** New unread counts, because messages have expired. The target is position 0. */
+        EXPIRY,
+        /** A new timeline: the client may have skipped expired messages from the target on, which are shown again. */
+        EXPIRY_END,
+        /** A synthetic redaction, unless the target is still expired. Retention erases every message, and clients keep theirs. */
+        ERASURE_AFTER_EXPIRY,
+        /** A synthetic redaction. Its entries are stored without a kind. */
+        REDACTION;
+
+        /** Returns whether the target is no longer shown in full. */
+        public boolean removesTarget() {
+            return this == REDACTION || this == ERASURE_AFTER_EXPIRY;
+        }
+
+        /** Returns whether the entry concerns a range of the log, and not its target alone. */
+        public boolean isExpiryChange() {
+            return this == EXPIRY || this == EXPIRY_END;
+        }
     }
 
     /** An entry of the list. The cause is a seal, a redaction, or the target itself if it is erased. For a lifted event it is
@@ -114,8 +130,7 @@ public final class Retractions {
         if (reader.getRemaining() == 0) {
             return new Retraction(targetPosition, causePosition);
         }
-        return new Retraction(
-                targetPosition, causePosition, reader.readBoolean() ? Kind.TIMELINE_RESET : Kind.DELIVERY);
+        return new Retraction(targetPosition, causePosition, Kind.values()[reader.readByte()]);
     }
 
     /** Returns whether the list may lack events that a lift has made visible. A cursor that passed one now would get it twice. */
@@ -154,12 +169,17 @@ public final class Retractions {
     }
 
     /** Lists the erased event at {@code position}, once, because no redaction that clients receive names it. */
-    void addErasedEvent(int position) {
+    void addErasedEvent(int position, boolean isExpired) {
         byte[] key = Table.RETRACTED_ERASURES.createKey(room.getNumber(), position);
         if (store.get(key) == null) {
             store.put(key, new byte[0]);
-            appendRetraction(new Retraction(position, position));
+            appendRetraction(
+                    new Retraction(position, position, isExpired ? Kind.ERASURE_AFTER_EXPIRY : Kind.REDACTION));
         }
+    }
+
+    void addExpiryChange(Kind kind, int startPosition) {
+        appendRetraction(new Retraction(startPosition, room.getLength() - 1, kind));
     }
 
     /** Lists an event whose redaction has stopped taking effect. While it is shown in full, the entry only causes a recount. */
@@ -290,7 +310,7 @@ public final class Retractions {
     private void appendRetraction(Retraction retraction) {
         ByteWriter writer = new ByteWriter().writeInt(retraction.targetPosition).writeInt(retraction.causePosition);
         if (retraction.kind != Kind.REDACTION) {
-            writer.writeBoolean(retraction.kind == Kind.TIMELINE_RESET);
+            writer.writeByte(List.of(Kind.values()).indexOf(retraction.kind));
         }
         store.put(Table.RETRACTIONS.createKey(room.getNumber(), count++), writer.toByteArray());
     }

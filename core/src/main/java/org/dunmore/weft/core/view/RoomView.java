@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.Decline;
 import org.dunmore.weft.core.event.EventBody;
@@ -29,6 +30,7 @@ public final class RoomView {
     private final RightRevocations revocations;
     private final Redactions redactions;
     private final Retractions retractions;
+    private final Consumer<Room> expiryListener;
     private @Nullable HistoryOrder order;
     private @Nullable Boolean isReplacement;
     private RoomState state = RoomState.EMPTY;
@@ -41,9 +43,15 @@ public final class RoomView {
     private int shownLength;
 
     private boolean restricted;
-    private int expiredEndPosition;
+    private ExpiredEvents expiredEvents = ExpiredEvents.NONE;
 
-    RoomView(KeyValueStore store, Room room, HistoryOrder.Tables orderTables, Ancestry ancestry) {
+    RoomView(
+            KeyValueStore store,
+            Room room,
+            HistoryOrder.Tables orderTables,
+            Ancestry ancestry,
+            Consumer<Room> expiryListener) {
+        this.expiryListener = expiryListener;
         this.store = store;
         this.room = room;
         shownLength = room.getLength();
@@ -93,14 +101,30 @@ public final class RoomView {
         return ancestry.findFirstGapBound(room, descendantPosition);
     }
 
-    /** Hides the messages below {@code position} from every user (docs/reference/retention.md). */
-    public void setExpiredEndPosition(int position) {
-        expiredEndPosition = position;
+    public ExpiredEvents getExpiredEvents() {
+        return expiredEvents;
+    }
+
+    /** Hides {@code events} from every user. Call {@link #reportExpiry} or {@link #reportExpiryEnd} too, except at a start. */
+    public void setExpiredEvents(ExpiredEvents events) {
+        expiredEvents = events;
+    }
+
+    /** Gives running clients new unread counts, because further messages have expired. */
+    public void reportExpiry() {
+        retractions.addExpiryChange(Retractions.Kind.EXPIRY, 0);
+        expiryListener.accept(room);
+    }
+
+    /** Gives running clients a limited timeline, because messages from {@code startPosition} on are shown again. */
+    public void reportExpiryEnd(int startPosition) {
+        retractions.addExpiryChange(Retractions.Kind.EXPIRY_END, startPosition);
+        expiryListener.accept(room);
     }
 
     /** Returns the read access of {@code userId}, which is valid until the room's next event. */
     public ReadAccess getAccess(String userId) {
-        return new ReadAccess(visibilitySettings, ancestry, userId, restricted, expiredEndPosition, false);
+        return new ReadAccess(visibilitySettings, ancestry, userId, restricted, expiredEvents, false);
     }
 
     /**
@@ -145,7 +169,7 @@ public final class RoomView {
             if (effect == Redactions.Effect.SUPPRESSED) {
                 retractions.addSuppressedRedaction(position);
                 if (requireNonNull(target).getErasure() != null) {
-                    retractions.addErasedEvent(target.getPosition());
+                    retractions.addErasedEvent(target.getPosition(), expiredEvents.containsEvent(target));
                 }
             }
             if (effect != Redactions.Effect.APPLIED) {
@@ -269,7 +293,7 @@ public final class RoomView {
         updateState();
         StoredEvent event = room.getEvent(position);
         if (event.isAccepted() && redactions.findRedaction(event, _ -> {}) == null) {
-            retractions.addErasedEvent(position);
+            retractions.addErasedEvent(position, expiredEvents.containsEvent(event));
         }
     }
 

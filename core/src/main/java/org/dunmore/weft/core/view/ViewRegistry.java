@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
@@ -14,6 +15,7 @@ public final class ViewRegistry {
     private final HistoryOrder.Tables orderTables;
     private final Ancestry ancestry = new Ancestry();
     private final Int2ObjectMap<RoomView> viewsByRoomNumber = new Int2ObjectOpenHashMap<>();
+    private Consumer<Room> expiryListener = _ -> {};
 
     public ViewRegistry(KeyValueStore store, RoomRegistry rooms) {
         this.store = store;
@@ -36,6 +38,15 @@ public final class ViewRegistry {
 
     public RoomView getView(Room room) {
         return viewsByRoomNumber.computeIfAbsent(
-                room.getNumber(), _ -> new RoomView(store, room, orderTables, ancestry));
+                room.getNumber(), _ -> new RoomView(store, room, orderTables, ancestry, this::notifyExpiryChange));
+    }
+
+    /** Sets the callback for after a retention policy has added to a room's {@link Retractions}. */
+    public void setExpiryListener(Consumer<Room> listener) {
+        expiryListener = listener;
+    }
+
+    private void notifyExpiryChange(Room room) {
+        expiryListener.accept(room);
     }
 }

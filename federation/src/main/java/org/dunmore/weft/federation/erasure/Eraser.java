@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,6 +17,7 @@ import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
@@ -33,6 +35,7 @@ import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
 import org.dunmore.weft.federation.wire.Message.ProofList;
 import org.dunmore.weft.federation.wire.Message.ProofListRequest;
+import org.dunmore.weft.federation.wire.Message.PullSubject;
 import org.jspecify.annotations.Nullable;
 
 /** Confirms the redactions of this server's events, and erases what any origin has confirmed (docs/spec/erasure.md). */
@@ -68,6 +71,7 @@ public final class Eraser {
     private final ProofSigner signer;
     private final ReceivedProofs receivedProofs;
     private final LegacyNotices notices;
+    private final ExpiryPulls expiryPulls;
 
     /** The queued events of {@link #republisher} whose proof only this server has, and which therefore skip its delay. */
     private final Set<EventId> requestedIds = new HashSet<>();
@@ -119,7 +123,11 @@ public final class Eraser {
                 .startPulling();
         announcer.startAnnouncing();
         SupersededEvents.startErasing(context, signer, jobs);
-        new RetentionEnforcer(context, gateway, views, jobs, timers, signer, quarantineMillis).startEnforcing();
+        RetentionEnforcer enforcer =
+                new RetentionEnforcer(context, gateway, views, jobs, timers, signer, quarantineMillis);
+        enforcer.startEnforcing();
+        expiryPulls = new ExpiryPulls(context, pulls, views, enforcer);
+        pulls.addTopic(PullSubject.EXPIRY, expiryPulls);
         queueEarlierRedactions();
         jobs.addJob(this::deleteObsoleteRows);
     }
@@ -136,6 +144,11 @@ public final class Eraser {
                         usage.addCondition(
                                 room -> !confirmer.hasEntry(room, redaction -> targetsOwnEvent(room, redaction))))
                 .startDeleting();
+    }
+
+    /** Completes once the fetched history of a room may be shown, because its expired messages are hidden. */
+    public CompletableFuture<Void> fetchExpiry(RoomId roomId, List<Connection> connections) {
+        return expiryPulls.fetchExpiry(roomId, connections);
     }
 
     private boolean targetsOwnEvent(Room room, StoredEvent redaction) {

@@ -5,16 +5,24 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.ErasureEvents;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.ExpiredChains;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedExpiry;
+import org.dunmore.weft.core.graph.SalvagedExpiry.ChainEnd;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.ExpiredEvents;
 import org.dunmore.weft.core.view.RetentionPolicies;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
@@ -84,29 +92,52 @@ final class RetentionEnforcer {
         arrivals = new ArrivalTimes(context.store(), timers);
     }
 
-    /** Hides the expired messages before it returns. */
+    /** Hides the messages that had expired before the start, before it returns. */
     void startEnforcing() {
-        context.rooms().addDeletionListener(limitedRooms::remove);
+        context.rooms().addDeletionListener(room -> {
+            if (limitedRooms.remove(room) != null) {
+                SalvagedExpiry.deleteExpiry(context.store(), room.getId());
+            }
+        });
         context.rooms().addTypeListener(RetentionPolicies.EVENT_TYPE, (room, _) -> {
             context.store().put(Table.RETENTION.createKey(room.getNumber()), new byte[0]);
             limitedRooms.computeIfAbsent(room, LimitedRoom::new).alarm.wakeNow();
         });
+        Set<RoomId> salvagedRoomIds = SalvagedExpiry.listRoomIds(context.store());
         context.rooms().addAppendListener(room -> {
-            LimitedRoom limited = limitedRooms.get(room);
-            if (limited != null && limited.salvagedExpiry != null) {
-                limited.alarm.wakeNow();
-            } else if (limited != null && limited.frontier != room.getCurrentFrontier()) {
-                limited.alarm.wakeAfter(MIN_INTERVAL_MILLIS);
+            LimitedRoom limited = salvagedRoomIds.remove(room.getId())
+                    ? limitedRooms.computeIfAbsent(room, LimitedRoom::new)
+                    : limitedRooms.get(room);
+            if (limited != null) {
+                limited.handleAppend();
             }
         });
         // A policy that an earlier release has stored, and ignored, has no such row.
         for (Room room : context.rooms().getRooms()) {
-            if (RetentionPolicies.isEnforced(context.store(), room)) {
-                limitedRooms.computeIfAbsent(room, LimitedRoom::new).hideExpiredMessages();
+            if (salvagedRoomIds.remove(room.getId()) || RetentionPolicies.isEnforced(context.store(), room)) {
+                limitedRooms.computeIfAbsent(room, LimitedRoom::new).alarm.wakeNow();
             }
         }
         new ArrivalRestorer(context, gateway, jobs, arrivals).startRestoring();
         scheduleMarks();
+    }
+
+    /** Returns 0 unless a policy is in force in {@code room}. */
+    long getLifetimeMillis(Room room) {
+        LimitedRoom limited = limitedRooms.get(room);
+        return limited == null ? 0 : limited.readLifetimeMillis(limited.findPolicy());
+    }
+
+    /** Hides the events within {@code chainEnds}, which have expired on a member. {@code room} must have a policy in force. */
+    void addExpiredChains(Room room, Map<ServerKey, ChainEnd> chainEnds) {
+        LimitedRoom limited = requireNonNull(limitedRooms.get(room));
+        limited.hideExpiredMessages();
+        SalvagedExpiry expiry = limited.chains != null
+                ? limited.chains.getExpiry()
+                : new SalvagedExpiry(
+                        requireNonNull(limited.findPolicy()).getId(), EventId.ZERO, List.of(), Map.of(), List.of());
+        limited.storeExpiry(expiry.addChainEnds(chainEnds));
+        views.apply(room).reportExpiry();
     }
 
     /** A later policy applies to the earlier messages too. */
@@ -129,7 +160,7 @@ final class RetentionEnforcer {
         int frontier;
 
         private final Room room;
-        private @Nullable SalvagedExpiry salvagedExpiry;
+        private @Nullable ExpiredChains chains;
         private long lifetimeMillis;
         private int erasableEndPosition;
 
@@ -141,46 +172,91 @@ final class RetentionEnforcer {
 
         LimitedRoom(Room room) {
             this.room = room;
-            salvagedExpiry = SalvagedExpiry.findExpiry(context.store(), room.getId());
+            SalvagedExpiry expiry = SalvagedExpiry.findExpiry(context.store(), room.getId());
+            chains = expiry == null ? null : new ExpiredChains(room, expiry);
+            updateView();
+        }
+
+        void handleAppend() {
+            if (chains != null && context.rooms().isAppendingOwnEvent()) {
+                StoredEvent event = room.getEvent(room.getLength() - 1);
+                if (chains.containsEvent(event)) {
+                    storeExpiry(chains.getExpiry().addFork(event.getId()));
+                }
+            }
+            if (frontier != room.getCurrentFrontier()) {
+                alarm.wakeAfter(MIN_INTERVAL_MILLIS);
+            }
         }
 
         void hideExpiredMessages() {
             frontier = room.getCurrentFrontier();
-            StateEvent policy = room.getCurrentState().get(RetentionPolicies.EVENT_TYPE, "");
-            lifetimeMillis = policy == null ? 0 : RetentionPolicies.readLifetimeMillis(views.apply(room), policy);
+            StateEvent policy = findPolicy();
+            lifetimeMillis = readLifetimeMillis(policy);
+            int oldPrefixLength = readRow(EXPIRED_END_ROW);
+            // A crash sets the running time back, which must not show a message again.
+            int prefixLength = oldPrefixLength;
             if (updateRow(
                     POLICY_POSITION_ROW,
                     lifetimeMillis == 0 ? 0 : requireNonNull(policy).getPosition())) {
                 timers.stopTimer(createKey(POLICY_TIMER_ROW));
-                updateRow(EXPIRED_END_ROW, 0);
+                prefixLength = 0;
             }
-            applySalvagedExpiry();
             if (lifetimeMillis > 0) {
                 long markIntervalMillis = lifetimeMillis / MARKS_PER_LIFETIME;
                 arrivals.markLength(room, markIntervalMillis);
-                // A crash sets the running time back, which must not show a message again.
-                updateRow(
-                        EXPIRED_END_ROW,
-                        Math.max(readRow(EXPIRED_END_ROW), arrivals.findEndPosition(room, lifetimeMillis)));
+                prefixLength = Math.max(prefixLength, arrivals.findEndPosition(room, lifetimeMillis));
                 alarm.wakeAfter(Math.clamp(markIntervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS));
             }
-            views.apply(room).setExpiredEndPosition(readRow(EXPIRED_END_ROW));
+            updateRow(EXPIRED_END_ROW, prefixLength);
+            boolean endsChains = chains != null && !confirmExpiry(chains.getExpiry(), policy);
+            if (endsChains) {
+                SalvagedExpiry.deleteExpiry(context.store(), room.getId());
+                chains = null;
+            }
+            updateView();
+            if (endsChains || prefixLength < oldPrefixLength) {
+                views.apply(room).reportExpiryEnd(Math.min(prefixLength, room.getLength() - 1));
+            } else if (prefixLength > oldPrefixLength) {
+                views.apply(room).reportExpiry();
+            }
         }
 
-        /** Waits until the room holds both events of {@link #salvagedExpiry}. Another policy cancels it. */
-        private void applySalvagedExpiry() {
-            if (salvagedExpiry == null) {
-                return;
+        /** Returns whether {@code expiry} holds: until its policy has returned, and then while the lifetime is no longer than that one's. */
+        private boolean confirmExpiry(SalvagedExpiry expiry, @Nullable StateEvent policy) {
+            StateEvent original = room.getStateGraph().listEventsOfKey(RetentionPolicies.EVENT_TYPE, "").stream()
+                    .filter(event -> event.getId().equals(expiry.policyId()))
+                    .findFirst()
+                    .orElse(null);
+            if (original == null && (policy == null || expiry.earlierPolicyIds().contains(policy.getId()))) {
+                return true;
             }
-            int policyPosition = room.findPosition(salvagedExpiry.policyId());
-            int endPosition = room.findPosition(salvagedExpiry.lastExpiredId()) + 1;
-            if (policyPosition > 0 && endPosition > 0) {
-                if (policyPosition == readRow(POLICY_POSITION_ROW)) {
-                    updateRow(EXPIRED_END_ROW, Math.max(readRow(EXPIRED_END_ROW), endPosition));
-                }
-                SalvagedExpiry.deleteExpiry(context.store(), room.getId());
-                salvagedExpiry = null;
+            long originalLifetimeMillis = readLifetimeMillis(original);
+            if (originalLifetimeMillis == 0 && lifetimeMillis > 0) {
+                // The original is destroyed, redacted, or sent again with a new ID.
+                storeExpiry(expiry.replacePolicy(requireNonNull(policy).getId()));
+                return true;
             }
+            return lifetimeMillis > 0 && lifetimeMillis <= originalLifetimeMillis;
+        }
+
+        @Nullable
+        StateEvent findPolicy() {
+            return room.getCurrentState().get(RetentionPolicies.EVENT_TYPE, "");
+        }
+
+        long readLifetimeMillis(@Nullable StateEvent policy) {
+            return policy == null ? 0 : RetentionPolicies.readLifetimeMillis(views.apply(room), policy);
+        }
+
+        void storeExpiry(SalvagedExpiry expiry) {
+            expiry.storeExpiry(context.store(), room.getId());
+            chains = new ExpiredChains(room, expiry);
+            updateView();
+        }
+
+        private void updateView() {
+            views.apply(room).setExpiredEvents(new ExpiredEvents(readRow(EXPIRED_END_ROW), chains));
         }
 
         private void enforcePolicy() {

@@ -53,6 +53,7 @@ public final class SalvagedEvents {
                 Table.DESCRIPTORS.createKey(),
                 (_, value) -> certificates.add(ServerCertificate.readTrusted(new ByteReader(value))));
         CitationSalvage citations = new CitationSalvage(source);
+        source.copyPrefix(Table.SALVAGED_EXPIRIES.createKey(), target);
         long[] eventCount = {0};
         LogSalvage.forEachRoom(source, certificates, log -> {
             RoomId roomId = log.findRoomId();
@@ -83,7 +84,7 @@ public final class SalvagedEvents {
                 target.commitWritesIfLarge();
             }
         }
-        source.copyPrefix(Table.SALVAGED_EXPIRIES.createKey(), target);
+
         TransactionBackup.salvageTags(source, target);
         return eventCount[0];
     }

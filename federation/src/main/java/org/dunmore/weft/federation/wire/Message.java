@@ -442,6 +442,7 @@ public sealed interface Message {
     /** One step of the exchange in which a server asks for state of rooms that it does not follow. */
     record Pull(RoomId roomId, PullSubject subject, PullStep step, byte[] payload) implements Answer {
         public static final String FEATURE = "pulls";
+        public static final String EXPIRY_FEATURE = "expiry";
         public static final int MAX_BYTES = 448 << 10;
 
         @Override
@@ -454,7 +455,9 @@ public sealed interface Message {
     enum PullSubject {
         INVITES,
         PROOFS,
-        BANS
+        BANS,
+        /** Needs {@link Pull#EXPIRY_FEATURE}. */
+        EXPIRY
     }
 
     enum PullStep {

@@ -3,14 +3,15 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.EvictedHistory;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A message's expiry does not depend on its position in one server's log. Servers 0 and 1 are members. */
 class ExpiryPositionTest {
@@ -20,9 +21,6 @@ class ExpiryPositionTest {
     private final Fixture fixture = Fixture.createFixture(simulation, 2);
 
     @Test
-    @ExpectedToFail(
-            value = "the returned last expired event hides the whole log before it",
-            withExceptions = AssertionFailedError.class)
     void messageSentDuringAGapIsShownForItsLifetime() {
         setPolicy();
         awaitExpiry(fixture.sendMessages(0, 1000));
@@ -37,9 +35,6 @@ class ExpiryPositionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a policy that waits behind a destroyed event has no effect",
-            withExceptions = AssertionFailedError.class)
     void expiredMessageBeforeAGapStaysHidden() {
         EventId messageId = fixture.sendMessage(0);
         EventId lastId = fixture.sendMessages(0, 1000);
@@ -52,9 +47,6 @@ class ExpiryPositionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a lifetime starts at the arrival, and a departed origin erases nothing",
-            withExceptions = AssertionFailedError.class)
     void newServerHidesAMessageThatHasExpiredOnAllMembers() {
         setPolicy();
         EventId messageId = fixture.sendMessage(1);
@@ -65,6 +57,62 @@ class ExpiryPositionTest {
         simulation.runFor(30_000);
 
         assertThat(isShown(2, messageId)).as("the expired message is shown").isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -86_400_000})
+    void healOfAGapShowsNoExpiredMessageAndHidesNoNewOne(long clockSkewMillis) {
+        setPolicy();
+        awaitExpiry(fixture.sendMessages(0, 6000));
+        List<EventId> expiredIds = fixture.listEventIds(0).subList(100, 6000);
+        fixture.getServer(0).setClockSkewMillis(clockSkewMillis);
+        rebuildWithGapInSplit();
+        List<EventId> newIds = List.of(fixture.sendMessage(0), fixture.sendMessage(0), fixture.sendMessage(1));
+        Room room = fixture.getRoom(0);
+        List<Integer> shownPositions = new ArrayList<>();
+        fixture.getServer(0)
+                .getNode()
+                .getRooms()
+                .addAppendListener(_ -> expiredIds.stream()
+                        .filter(eventId -> room.findPosition(eventId) >= 0 && isShown(0, eventId))
+                        .forEach(eventId -> shownPositions.add(room.findPosition(eventId))));
+
+        fixture.getNetwork().healNetwork();
+        fixture.awaitConvergence(0, 1);
+        simulation.runFor(30_000);
+        fixture.restartServer(0, SalvageTest::rebuildStore);
+        simulation.runFor(30_000);
+
+        assertThat(shownPositions).isEmpty();
+        assertThat(expiredIds).noneMatch(eventId -> isShown(0, eventId));
+        assertThat(newIds).allMatch(eventId -> isShown(0, eventId));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 86_400_000})
+    void newServerHidesOnlyWhatHasExpiredOnAMemberUntilThePolicyEnds(long clockSkewMillis) {
+        setPolicy();
+        fixture.sendMessages(0, 5000);
+        EventId expiredId = fixture.sendMessage(1);
+        fixture.awaitEvent(0, expiredId);
+        awaitExpiry(expiredId);
+        EventId recentId = fixture.sendMessage(1);
+        fixture.awaitEvent(0, recentId);
+        fixture.sendMessages(0, 5000);
+        fixture.getServer(2).setClockSkewMillis(clockSkewMillis);
+
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
+        assertThat(List.of(isShown(2, expiredId), isShown(2, recentId))).containsExactly(false, true);
+        fixture.restartServer(2, _ -> {});
+        assertThat(List.of(isShown(2, expiredId), isShown(2, recentId))).containsExactly(false, true);
+
+        SimulatedUser creator = fixture.getUser(0);
+        fixture.awaitEvent(
+                2,
+                simulation.awaitResult(creator.sendEvents(
+                        fixture.roomId(), List.of(creator.createBody("m.room.retention", "", "{}")))));
+        simulation.runFor(1000);
+        assertThat(isShown(2, expiredId)).isTrue();
     }
 
     private void setPolicy() {

@@ -10,8 +10,6 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import tools.jackson.databind.JsonNode;
 
 /** A syncing client learns what an expiry, or the end of a policy, has changed. */
@@ -28,9 +26,6 @@ class ExpiryNotificationTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "nothing marks a timeline as limited when expired messages return",
-            withExceptions = AssertionFailedError.class)
     void messageThatReturnsAfterAPolicyEndsReachesTheClient() throws Exception {
         String token = getSyncToken("");
         String messageId = sendMention("hidden");
@@ -44,7 +39,6 @@ class ExpiryNotificationTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a redaction expires like a message", withExceptions = AssertionFailedError.class)
     void expiredRedactionReachesAClientThatHoldsItsTarget() throws Exception {
         String messageId = sendMention("redacted");
         String token = getSyncToken("");
@@ -56,7 +50,6 @@ class ExpiryNotificationTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "an expired event counts as unknown", withExceptions = AssertionFailedError.class)
     void receiptForAnExpiredMentionIsAccepted() throws Exception {
         String messageId = sendMention("unread");
         expireMessagesThrough(messageId);
@@ -67,7 +60,6 @@ class ExpiryNotificationTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "an expiry does not mark the room as changed", withExceptions = AssertionFailedError.class)
     void expiryOfAnUnreadMentionResetsTheCountOfARunningClient() throws Exception {
         alice.sendRequest("PUT", roomPath + "/state/m.room.retention/", Map.of("max_lifetime", 3000));
         // On a loaded machine a mention can expire before the first sync.

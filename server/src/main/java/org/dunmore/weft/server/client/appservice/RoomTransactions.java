@@ -152,14 +152,13 @@ final class RoomTransactions {
         private final RoomView view;
         private final Room room;
         private final BiPredicate<StoredEvent, EventBody> filter;
-        private final int expiredEndPosition;
+
         private final Transaction transaction = new Transaction();
 
         Reader(RoomView view, BiPredicate<StoredEvent, EventBody> filter) {
             this.view = view;
             this.filter = filter;
             room = view.getRoom();
-            expiredEndPosition = view.getAccess("").getExpiredEndPosition();
         }
 
         Transaction readEvents() {
@@ -193,10 +192,10 @@ final class RoomTransactions {
                 StoredEvent target = room.getEvent(retraction.targetPosition());
                 transaction.addIdInput(index);
                 transaction.addIdInput(target.getId());
-                if (target.getPosition() >= logCursors.getPosition(room)) {
+                if (retraction.kind().isExpiryChange() || target.getPosition() >= logCursors.getPosition(room)) {
                     return;
                 }
-                if (retraction.kind() != Retractions.Kind.REDACTION) {
+                if (!retraction.kind().removesTarget()) {
                     addEvent(target);
                 } else if (!view.isShownInFull(target.getPosition()) && filter.test(target, target.getLocalBody())) {
                     transaction.addEvent(
@@ -227,9 +226,25 @@ final class RoomTransactions {
             }
         }
 
+        /** The service may hold the target of {@code event}, if that is a redaction. */
+        private void replaceExpiredRedaction(StoredEvent event) {
+            ShownEvent shown = event.isAccepted() && event.getType().equals(EventTypes.REDACTION)
+                    ? view.showEvent(event.getPosition(), view.createDependencies())
+                    : null;
+            StoredEvent target = shown == null ? null : view.getRedactions().findTarget(event);
+            if (target != null && filter.test(target, target.getLocalBody())) {
+                transaction.addEvent(
+                        room.getId(),
+                        EventRenderer.renderRetraction(target, event).json());
+            }
+        }
+
         private void addEvent(StoredEvent event) {
-            if ((event.getPosition() < expiredEndPosition && !event.isState())
-                    || invites.isAcknowledged(event.getId())) {
+            if (view.getExpiredEvents().containsEvent(event)) {
+                replaceExpiredRedaction(event);
+                return;
+            }
+            if (invites.isAcknowledged(event.getId())) {
                 return;
             }
             ViewDependencies dependencies = view.createDependencies();

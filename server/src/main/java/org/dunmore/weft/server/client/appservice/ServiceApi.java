@@ -21,6 +21,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.ExpiredEvents;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.ServiceSessions;
@@ -64,12 +65,10 @@ public final class ServiceApi {
     public IntPredicate createFilter(ApplicationService service, Room room) {
         BiPredicate<StoredEvent, EventBody> filter =
                 requireNonNull(selectors.get(service)).createFilter(room);
-        int expiredEndPosition = timeline.getView(room).getAccess("").getExpiredEndPosition();
+        ExpiredEvents expiredEvents = timeline.getView(room).getExpiredEvents();
         return position -> {
             StoredEvent event = room.getEvent(position);
-            return filter != null
-                    && (position >= expiredEndPosition || event.isState())
-                    && filter.test(event, event.getLocalBody());
+            return filter != null && !expiredEvents.containsEvent(event) && filter.test(event, event.getLocalBody());
         };
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -84,11 +85,20 @@ public final class RoomAccess {
 
     /** Like {@link #getEvent}, but an event that {@code userId} may not see gives the same error as an unknown one. */
     public static StoredEvent getVisibleEvent(RoomView view, String userId, String eventId) {
+        return getTimelineEvent(view, eventId, view.getAccess(userId)::canSee);
+    }
+
+    /** Like {@link #getVisibleEvent}, but also returns an expired event, which a client may still show. */
+    public static StoredEvent getVisibleOrExpiredEvent(RoomView view, String userId, String eventId) {
+        return getTimelineEvent(view, eventId, view.getAccess(userId)::canSeeIgnoringExpiry);
+    }
+
+    private static StoredEvent getTimelineEvent(RoomView view, String eventId, IntPredicate positionFilter) {
         return getEvent(
                 view.getRoom(),
                 eventId,
                 event -> (!event.isMerge() || view.findDecline(event) != null)
-                        && view.getAccess(userId).canSee(event.getPosition()));
+                        && positionFilter.test(event.getPosition()));
     }
 
     private static MatrixException createUnknownEventError(String eventId) {

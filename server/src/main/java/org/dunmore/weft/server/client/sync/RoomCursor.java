@@ -89,7 +89,8 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, int gapE
     /** Returns whether {@code retraction} is a lift that reveals an event below this cursor. */
     boolean hasPassedLiftedEvent(Retractions.Retraction retraction) {
         // A cursor beyond the cause has read this entry before, and reads the list again after a rejoin.
-        return retraction.kind() != Retractions.Kind.REDACTION
+        return !retraction.kind().removesTarget()
+                && retraction.kind() != Retractions.Kind.EXPIRY
                 && retraction.targetPosition() < position
                 && position <= retraction.causePosition() + 1;
     }

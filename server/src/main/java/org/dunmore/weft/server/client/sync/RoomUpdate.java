@@ -367,7 +367,7 @@ final class RoomUpdate {
         omittedByteCount += reader.countReadBytes(position, event);
     }
 
-    /** History visibility can hide a redaction, such as one between a leave and a join, from a reader of its target. */
+    /** Expiry or history visibility, such as that between a leave and a join, can hide a redaction from a holder of its target. */
     private void replaceUnreadableRedaction(int position, int heldEndPosition) {
         StoredEvent event = room.getEvent(position);
         if (event.isAccepted() && event.getType().equals(EventTypes.REDACTION)) {
@@ -437,7 +437,10 @@ final class RoomUpdate {
         for (int usedBytes = 0; index < endIndex && usedBytes <= maxBytes; index++) {
             Retractions.Retraction retraction = retractions.getRetraction(index);
             int position = retraction.targetPosition();
-            if (retraction.kind() == Retractions.Kind.REDACTION) {
+            if (retraction.kind().isExpiryChange()) {
+                unreadChanged |= since.position() > 0;
+                limited |= since.hasPassedLiftedEvent(retraction);
+            } else if (retraction.kind().removesTarget()) {
                 usedBytes += RETRACTION_BYTES;
                 if (position < getHeldEndPosition(since)) {
                     unreadChanged |= reader.access().canSee(position);
@@ -472,8 +475,10 @@ final class RoomUpdate {
 
     private void addRetraction(Retractions.Retraction retraction) {
         int position = retraction.targetPosition();
-        if ((reader.access().canSee(position) || state.containsEvent(position))
-                && !reader.view().isShownInFull(position)) {
+        boolean mayBeHeld = retraction.kind() == Retractions.Kind.ERASURE_AFTER_EXPIRY
+                ? reader.access().canSee(position)
+                : reader.access().canSeeIgnoringExpiry(position);
+        if ((mayBeHeld || state.containsEvent(position)) && !reader.view().isShownInFull(position)) {
             unreadChanged = true;
             // The synthetic redaction has the sender and the timestamp of its cause.
             int causePosition =

@@ -102,6 +102,7 @@ final class SyncRegistry {
             searchRetractions(syncRoom);
         });
         context.gateway().addInviteListener(this::handleMembershipChange);
+        views.setExpiryListener(room -> searchRetractions(getRoom(room.getNumber())));
     }
 
     ChangeLog getChangeLog() {
@@ -353,7 +354,9 @@ final class SyncRegistry {
         if (recordedCount != retractions.getCount()) {
             room.messages()
                     .invalidatePositions(IntStream.range(recordedCount, retractions.getCount())
-                            .map(index -> retractions.getRetraction(index).targetPosition()));
+                            .mapToObj(retractions::getRetraction)
+                            .filter(retraction -> !retraction.kind().isExpiryChange())
+                            .mapToInt(Retractions.Retraction::targetPosition));
             recordChange(room.view().getRoom(), retractions.getCount());
         }
         return retractions;

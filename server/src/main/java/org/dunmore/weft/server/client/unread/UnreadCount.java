@@ -12,6 +12,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.ExpiredEvents;
 import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.server.client.push.RoomRules;
 import org.dunmore.weft.server.client.render.JsonOutput;
@@ -32,7 +33,7 @@ public final class UnreadCount {
     private final List<Boolean> memberCountResults;
     private final int joinPosition;
     private final List<Integer> answeredPositions;
-    private final int expiredEndPosition;
+    private final ExpiredEvents expiredEvents;
     private final long sealHash;
     private final int invalidationCount;
     private final int restoredCount;
@@ -81,8 +82,8 @@ public final class UnreadCount {
         sealHash = messages.getSealHash();
         invalidationCount = messages.getInvalidationCount();
         restoredCount = messages.getRedactedMessages().getRestoredCount();
-        expiredEndPosition = reader.access().getExpiredEndPosition();
-        readEndPosition = Math.max(joinPosition + 1, expiredEndPosition);
+        expiredEvents = reader.access().getExpiredEvents();
+        readEndPosition = Math.max(joinPosition + 1, expiredEvents.prefixLength());
         for (ReadMarker marker : markers) {
             if (marker.threadRoot() == ReadMarker.UNTHREADED) {
                 readEndPosition = Math.max(readEndPosition, marker.position() + 1);
@@ -90,7 +91,7 @@ public final class UnreadCount {
         }
         if (previous != null
                 && previous.joinPosition == joinPosition
-                && previous.expiredEndPosition == expiredEndPosition
+                && previous.expiredEvents.equals(expiredEvents)
                 && previous.rules.hasSameRules(rules)
                 && previous.memberCountResults.equals(memberCountResults)
                 && previous.sealHash == sealHash

@@ -247,8 +247,8 @@ public final class Receipts {
             throw MatrixException.createInvalidParameterError(
                     "thread_id must not be empty, and must be absent for m.fully_read");
         }
-        StoredEvent event =
-                RoomAccess.getVisibleEvent(views.apply(room), session.userId(), request.getPathParameter("eventId"));
+        StoredEvent event = RoomAccess.getVisibleOrExpiredEvent(
+                views.apply(room), session.userId(), request.getPathParameter("eventId"));
         moveMarker(
                 room,
                 session.userId(),
@@ -266,7 +266,8 @@ public final class Receipts {
         for (String type : MARKER_TYPES) {
             String eventId = body.findString(type);
             if (eventId != null) {
-                eventsByType.put(type, RoomAccess.getVisibleEvent(views.apply(room), session.userId(), eventId));
+                eventsByType.put(
+                        type, RoomAccess.getVisibleOrExpiredEvent(views.apply(room), session.userId(), eventId));
             }
         }
         eventsByType.forEach((type, event) -> moveMarker(room, session.userId(), type, event, null, false));
