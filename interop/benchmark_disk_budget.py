@@ -1,6 +1,6 @@
 """Sends a multiple of a server's disk budget through it, and pages back to the first message.
 
-Server 0 has the budget, server 1 is a member without one, and server 2 is the archive.
+Server 0 has the budget, server 1 is a member without one, and servers 2 and 3 are the archives.
 """
 
 import argparse
@@ -88,13 +88,15 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
-        run_cluster_command(directory, "up", "--servers", "3")
+        run_cluster_command(directory, "up", "--servers", "4")
         try:
             servers = json.loads((directory / "cluster.json").read_text())["servers"]
-            run_cluster_command(directory, "kill", "0,2")
-            configure_storage(servers[0], f"budget_mib = {options.budget_mib}\narchives = ['{servers[2]['name']}']")
-            configure_storage(servers[2], f"archive_clients = ['{servers[0]['name']}']")
-            run_cluster_command(directory, "start", "0,2")
+            run_cluster_command(directory, "kill", "0,2,3")
+            archive_names = [server["name"] for server in servers[2:]]
+            configure_storage(servers[0], f"budget_mib = {options.budget_mib}\narchives = {archive_names}")
+            for server in servers[2:]:
+                configure_storage(server, f"archive_clients = ['{servers[0]['name']}']")
+            run_cluster_command(directory, "start", "0,2,3")
             run_benchmark(servers, options)
         finally:
             run_cluster_command(directory, "down")

@@ -19,31 +19,25 @@ So the archive never deletes, and an old backup never refers to a missing chunk.
 
 An erasure marks the stub at once and fetches later. Waiting for the fetch would have added a pending state to six callers of `eraseContent`.
 
-## A second copy beside a sole archive
+## Two archives
 
-Members that all evicted to one archive left it the only copy. Now a server evicts only what another member still holds, so the last holder keeps it.
+Release 0.4.0 let a server with one archive evict what another member proved to hold, by the first and the last content of each run of 256 sequences. That failed in four ways, and the check is deleted:
 
-| Option | Result |
+| Failure | Cause |
 |---|---|
-| Require two archives | Refuses the usual set-up, in which only some servers evict |
-| Each origin keeps its own messages | Needs no question, but a camp then never evicts its own, although a member has no budget at all |
-| A new message that asks for a flag for each event | Exact and cheap, but the wire format is final |
-| `FetchContents` for every event | A member's budget for a peer permits about 100 events a second over a WAN (computed), and throttles all rooms beyond that |
-| Samples at the ends of each segment | Positions differ between servers, so after a heal one member's evicted range can lie inside another's segment |
-| **Samples at the ends of each run** | Chosen. A *run* is a chain's events within one block of 256 sequences. Each server evicts only a prefix of a block, so one that holds a run's first event has evicted none of it |
+| The last holder left the room | Nothing noticed or repaired that |
+| Two redactions made both members evict the messages between them | An erasure stores a chunk again, so the two ends no longer proved a run |
+| A restore replaced the second copy with a backup's stubs | The other member had relied on the replaced data |
+| No server could join once the archive was lost | Each member had stubs, and members supply no signatures |
 
-Two members that ask each other at once would both evict. So a server claims its batch before it asks, and refuses requests for claimed events. A member that it cannot ask makes it keep more until the next day's pass.
-An erasure restores a chunk and so breaks the prefix until the next round. The sample of the run's last event covers that, unless the member still holds that one too.
+Each is a copy that its holder does not know to be needed. Asking for every event would have ended only the second, at about 100 events a second over a WAN (computed).
 
-`SoleArchiveTest` has four members that evict at random through splits, and wipes the archive. Every content stays readable, and each member has evicted over five eighths on average, of at most three quarters.
-Without the second pass it was under a half in three of eight seeds. On real servers, three members read 4,800 of 4,800 messages after the wipe, where all had got 503 before, and one of them had kept most. A fourth server could not join within 130 s, because members supply no signatures.
+A server that is left with one archive takes its history back, because a warning would leave the only copy where it is. The limit is the default budget and not the configured one: a server that has evicted is already at that.
 
-A chunk's events can be kept by different members, so a read now merges their answers. Reading the restore for this found another loss: an archive's restore dropped the chunks that had followed its backup.
+An archive can lie, and no check short of reading all chunks proves that it holds them. A comparison reads one of 256, and all once that fails. So an archive that drops a few chunks, and still claims them, is found only by chance or by a reader. The second archive covers that.
 
 ## Limits that remain
 
-- **Two copies need two disks.** If every member stays within its budget and there is one archive, some content is on that disk alone. So either a member exceeds its budget or one lost disk loses history, and Weft keeps the history.
-  This does not cover a last holder that leaves, which the others could notice and repair.
 - **A wiped server's keys.** They are as lost as the contents would have been without an eviction, and the same members return the room. Keys in the server log would decrypt contents without their IDs, parents and senders, and would have to be erased on the replicas too.
   The old chunks stay on the archive, because no message lists them.
 
@@ -56,8 +50,7 @@ A chunk's events can be kept by different members, so a read now merges their an
 
 The leave now waits for those messages. Keeping the events before a local user's leave until each device has synced them would end that wait.
 
-Still open: a member with two archives evicts without asking, also the second copy of a member with one. If that sole archive is then lost, its client gets 503, because `FetchContents` returns no evicted content.
-To fetch it for the requester would also make each sample of a second-copy check cost up to 16 KiB of the member's link, since the message does not tell a sample from a read.
+Still open: a member evicts without asking, also what a server of release 0.4.0 with one archive counts as its second copy. If that sole archive is then lost, its client gets 503, because `FetchContents` returns no evicted content.
 
 ## The mirror and the budget
 

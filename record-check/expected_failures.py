@@ -2,6 +2,5 @@
 
 # The name of a finding, and the ID of its row in docs/known-issues.md or its journal file. Delete it with the fix.
 EXPECTED_FAILURES = {
-    "D7_room_not_exportable_after_loss_of_sole_archive": "DATA-6",
     "K15_rejoin_not_limited_after_rollback": "journal/bugs/rejoin-after-restore-not-limited.md",
 }

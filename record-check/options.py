@@ -19,9 +19,9 @@ def parse_options(description: str | None) -> argparse.Namespace:
         "--lost-keys", type=int, default=-1, help="number of losses of a disk with its key; default: by seed"
     )
     parser.add_argument(
-        "--archives", type=int, default=-1, help="number of archives, 0 for no eviction; default: by seed"
+        "--archives", type=int, default=-1, help="number of archives; eviction needs 2; default: by seed"
     )
-    parser.add_argument("--archive-faults", action="store_true", help="also rolls back a sole archive")
+    parser.add_argument("--archive-faults", action="store_true", help="always rolls back the first archive")
     parser.add_argument("--evicting-servers", type=int, default=3, help="number of servers with a budget of 2 MiB")
     parser.add_argument(
         "--quarantine-seconds", type=int, default=9, help="the erasure quarantine; 0 keeps the default of 7 days"
@@ -72,5 +72,5 @@ def apply_seed(options: argparse.Namespace, seed: int) -> argparse.Namespace:
     result.servers = options.servers or 6 + seed % 3
     result.rollbacks = int(seed % 4 > 0) if options.rollbacks < 0 else options.rollbacks
     result.lost_keys = seed % 2 * result.rollbacks if options.lost_keys < 0 else options.lost_keys
-    result.archives = seed % 3 if options.archives < 0 else options.archives
+    result.archives = 2 * (seed % 3 > 0) if options.archives < 0 else options.archives
     return result

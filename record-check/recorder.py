@@ -77,7 +77,7 @@ class Recorder:
         }
 
     def configure_servers(self) -> None:
-        """The first of two archives may be rolled back, and a sole archive only with --archive-faults."""
+        """The first of two archives may be rolled back, and --archive-faults ensures that."""
         self.archives = self.stable_indexes[: self.options.archives]
         if (
             self.rollback_indexes

@@ -22,9 +22,8 @@ def check_all(record: Json) -> Checker:
     """Returns a checker with all findings. Removes the rooms that no server could export from record."""
     unexported_rooms = remove_unexported_rooms(record)
     checker = Checker(record)
-    has_lost_archive = len(record["archives"]) == 1 and bool(checker.find_loss(record["archives"][0], 0))
     for entry in unexported_rooms:
-        checker.add_finding("D7_room_not_exportable" + "_after_loss_of_sole_archive" * has_lost_archive, *entry)
+        checker.add_finding("D7_room_not_exportable", *entry)
     check_cluster(checker)
     check_sends(checker)
     check_reads(checker)

@@ -6,13 +6,11 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
@@ -36,9 +34,6 @@ public final class EvictedHistory {
     /** The members of a content that indexes and rules read in the background. A stub keeps them as its <em>summary</em>. */
     private static final List<String> SUMMARY_PROPERTIES =
             List.of("msgtype", "m.relates_to", "m.mentions", "org.dunmore.weft.keeps_unread");
-
-    /** The number of consecutive sequences of a chain that form a <em>block</em>. All servers must use the same value. */
-    private static final int BLOCK_LENGTH = 256;
 
     private final KeyValueStore store;
     private final Room room;
@@ -93,41 +88,8 @@ public final class EvictedHistory {
         }
     }
 
-    /**
-     * Returns the positions of the evictable events in a range, with one <em>run</em> for each block of each branch. Omits a
-     * run that follows a kept event of its block. A server that evicts only runs thus evicts a prefix of each block, and
-     * holds every event between two that it holds.
-     */
-    public List<List<Integer>> listRuns(int startPosition, int endPosition) {
-        Map<List<Integer>, List<Integer>> runsByBlock = new LinkedHashMap<>();
-        for (int position = startPosition; position < endPosition; position++) {
-            StoredEvent event = room.getEvent(position);
-            if (!event.isEvicted() && isEvictable(event) && !isHead(event)) {
-                runsByBlock
-                        .computeIfAbsent(
-                                List.of(event.getBranchIndex(), event.getSequence() / BLOCK_LENGTH),
-                                _ -> new ArrayList<>())
-                        .add(position);
-            }
-        }
-        return runsByBlock.values().stream()
-                .filter(run -> !followsKeptEvent(room.getEvent(run.getFirst())))
-                .toList();
-    }
-
-    private boolean followsKeptEvent(StoredEvent first) {
-        StoredEvent event = first;
-        while (event.getSequence() > 1 && event.getSequence() % BLOCK_LENGTH != 0) {
-            event = room.getEvent(event.getParentPositions()[0]);
-            if (event.isEvicted() || isEvictable(event)) {
-                return !event.isEvicted();
-            }
-        }
-        return false;
-    }
-
-    /** Plans the eviction of those events of the full segment at {@code startPosition} whose position {@code isPermitted}. */
-    public Plan planEviction(int startPosition, IntPredicate isPermitted) {
+    /** Plans the eviction of the full segment at {@code startPosition}. */
+    public Plan planEviction(int startPosition) {
         Plan plan = new Plan(startPosition, new ArrayList<>(), new HashSet<>());
         SortedMap<Integer, HistoryChunk.Entry> entries = new TreeMap<>();
         int byteCount = 0;
@@ -138,7 +100,7 @@ public final class EvictedHistory {
             if (event.isEvicted()) {
                 position = requireNonNull(ChunkReference.findReference(store, room.getNumber(), event.getPosition()))
                         .endPosition();
-            } else if (isEvictable(event) && (isHead(event) || !isPermitted.test(event.getPosition()))) {
+            } else if (isEvictable(event) && isHead(event)) {
                 endsChunk = true;
             } else if (isEvictable(event)) {
                 HistoryChunk.Entry entry = new HistoryChunk.Entry(

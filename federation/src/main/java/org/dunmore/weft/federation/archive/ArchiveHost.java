@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.archive;
 
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
@@ -24,15 +23,7 @@ final class ArchiveHost {
     private final ArchiveSettings settings;
     private final BooleanSupplier storageAvailable;
 
-    /** Tests whether this server is about to evict the event at a position. */
-    private final BiPredicate<Room, Integer> isEvicting;
-
-    ArchiveHost(
-            NodeContext context,
-            ArchiveSettings settings,
-            BooleanSupplier storageAvailable,
-            BiPredicate<Room, Integer> isEvicting) {
-        this.isEvicting = isEvicting;
+    ArchiveHost(NodeContext context, ArchiveSettings settings, BooleanSupplier storageAvailable) {
         this.context = context;
         chunks = new HostedChunks(context.store());
         this.settings = settings;
@@ -106,10 +97,6 @@ final class ArchiveHost {
         ByteWriter contents = new ByteWriter();
         for (EventId eventId : fetch.eventIds()) {
             int position = room.findPosition(eventId);
-            if (isEvicting.test(room, position)) {
-                // The requester may be about to evict it too, and would take the content for a second copy.
-                return new Result(Outcome.UNAVAILABLE);
-            }
             StoredEvent event = position < 0 ? null : room.getEvent(position);
             byte[] content = event == null || event.isEvicted()
                     ? new byte[0]

@@ -11,4 +11,9 @@ import java.util.List;
  */
 public record ArchiveSettings(List<String> archiveNames, List<String> clientNames, long quotaBytes) {
     public static final ArchiveSettings NONE = new ArchiveSettings(List.of(), List.of(), 0);
+
+    /** Returns whether an evicted content would be on two disks. A member's copy does not count, because the member can leave. */
+    public boolean permitsEviction() {
+        return archiveNames.size() >= 2;
+    }
 }

@@ -18,7 +18,6 @@ import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.ArchiveMessage;
 import org.dunmore.weft.federation.wire.Message;
-import org.jspecify.annotations.Nullable;
 
 /** Moves old history to archive servers and back, and is such an archive for others (docs/reference/disk-space.md). */
 public final class Archives {
@@ -34,9 +33,9 @@ public final class Archives {
     private final ArchiveHost host;
     private final ArchiveAuditor auditor;
     private final StubRestorer restorer;
-    private final EvictionPasses passes;
+    private final ArchiveSettings settings;
     private ObjIntConsumer<Room> evictionListener = (_, _) -> {};
-    private @Nullable EvictionRound round;
+    private boolean hasRewoundCursors;
 
     /** {@code pollRequester} makes the driver poll soon. A client's read can start a fetch outside of any poll. */
     public Archives(
@@ -48,16 +47,12 @@ public final class Archives {
         this.context = context;
         this.peers = peers;
         this.holders = holders;
+        this.settings = settings;
         this.pollRequester = pollRequester;
         archives = settings.archiveNames().stream().map(this::getChannel).toList();
-        host = new ArchiveHost(
-                context,
-                settings,
-                peers::isStorageAvailable,
-                (room, position) -> round != null && round.isEvicting(room, position));
+        host = new ArchiveHost(context, settings, peers::isStorageAvailable);
         auditor = new ArchiveAuditor(context, archives);
-        restorer = new StubRestorer(context);
-        passes = new EvictionPasses(context);
+        restorer = new StubRestorer(context, peers::isStorageAvailable, this::isChunkLost);
         context.rooms()
                 .getFetchedChunks()
                 .setFetcher(new ChunkFetcher(context, archives, this::getChannel, auditor, pollRequester));
@@ -74,6 +69,15 @@ public final class Archives {
                         .toList()
                         .iterator(),
                 true);
+    }
+
+    private CompletableFuture<Boolean> isChunkLost(ChunkReference reference) {
+        return context.rooms()
+                .getFetchedChunks()
+                .getArchiveReader()
+                .readChunk(reference.key())
+                .thenApply(chunk ->
+                        chunk.isPresent() && chunk.get().entriesByPosition().isEmpty());
     }
 
     /** {@code isMissing} is whether each archive before {@code remaining} has answered that it lacks the chunk. */
@@ -108,22 +112,51 @@ public final class Archives {
     /** Keeps the last {@code residentCount} events of each room. */
     public CompletableFuture<EvictionReport> evictHistory(long targetBytes, int residentCount) {
         pollRequester.run();
-        if (archives.isEmpty()) {
-            return CompletableFuture.completedFuture(new EvictionReport(0, "storage.archives names no server", false));
+        if (!settings.permitsEviction()) {
+            return CompletableFuture.completedFuture(
+                    new EvictionReport(0, "storage.archives names fewer than two servers", false));
         }
-        round = new EvictionRound(
-                context, holders, passes, archives, this::getChannel, evictionListener, targetBytes, residentCount);
-        return round.startRound();
+        return new EvictionRound(
+                        context,
+                        holders,
+                        peers::isStorageAvailable,
+                        this::rewindCursorsOnce,
+                        archives,
+                        evictionListener,
+                        targetBytes,
+                        residentCount)
+                .startRound();
     }
 
-    /** Returns whether the key of a chunk with an erased content is still stored. */
+    /** A cursor has passed the former heads of branches, and the events that release 0.4.0 kept as a second copy. */
+    private boolean rewindCursorsOnce() {
+        if (hasRewoundCursors) {
+            return false;
+        }
+        hasRewoundCursors = true;
+        context.rooms().getRooms().forEach(room -> room.getEvictedHistory().rewindCursor());
+        return true;
+    }
+
+    /** While {@code isEnabled}, fetches all evicted history and stores it again, in the background. */
+    public void setRestoringHistory(boolean isEnabled) {
+        pollRequester.run();
+        restorer.setRestoringHistory(isEnabled);
+    }
+
+    /** Returns whether the key of a chunk with an erased content is still stored, and an archive may hold that chunk. */
     public boolean hasUnfinishedErasures() {
-        return !restorer.isIdle();
+        return restorer.hasUnfinishedErasures();
     }
 
-    /** See {@link ArchiveAuditor#getMissingCounts}. */
+    /** Returns, for each archive that has any, the number of chunks that it is known to lack. */
     public Map<String, Integer> getMissingChunkCounts() {
         return auditor.getMissingCounts();
+    }
+
+    /** Returns the archives that may lack further chunks, because their comparison has not finished. */
+    public List<String> listUnverifiedArchives() {
+        return auditor.listUnverifiedNames();
     }
 
     public Map<String, Long> getHostedBytesByOwner() {

@@ -5,10 +5,8 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.event.EventId;
@@ -23,7 +21,6 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.ArchiveMessage;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Outcome;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Result;
-import org.jspecify.annotations.Nullable;
 
 /** Evicts the oldest segments of all rooms, a batch at a time, until it has moved enough bytes or an archive fails. */
 final class EvictionRound {
@@ -34,14 +31,14 @@ final class EvictionRound {
     /** A room with segments below {@code endPosition} to evict, the first of which ends at about {@code timestamp}. */
     private record Candidate(Room room, int endPosition, long timestamp, boolean hasDeliveredOwnEvents) {}
 
-    /** The range of {@code candidate} that is being evicted, of which only the events at {@code isPermitted} positions may go. */
-    private record Batch(Candidate candidate, int startPosition, int endPosition, IntPredicate isPermitted) {}
-
     private final NodeContext context;
     private final HolderCounter holders;
-    private final EvictionPasses passes;
+    private final BooleanSupplier storageAvailable;
+
+    /** Rewinds the cursors of all rooms, or returns false if they need no second pass. */
+    private final BooleanSupplier cursorRewinder;
+
     private final List<ArchiveChannel> archives;
-    private final Function<String, ArchiveChannel> channels;
     private final ObjIntConsumer<Room> evictionListener;
     private final long targetBytes;
     private final int residentCount;
@@ -50,23 +47,22 @@ final class EvictionRound {
     private final CompletableFuture<EvictionReport> report = new CompletableFuture<>();
     private long evictedBytes;
     private final List<Room> undeliveredRooms = new ArrayList<>();
-    private @Nullable Batch runningBatch;
 
     EvictionRound(
             NodeContext context,
             HolderCounter holders,
-            EvictionPasses passes,
+            BooleanSupplier storageAvailable,
+            BooleanSupplier cursorRewinder,
             List<ArchiveChannel> archives,
-            Function<String, ArchiveChannel> channels,
             ObjIntConsumer<Room> evictionListener,
             long targetBytes,
             int residentCount) {
         this.evictionListener = evictionListener;
         this.context = context;
         this.holders = holders;
-        this.passes = passes;
+        this.storageAvailable = storageAvailable;
+        this.cursorRewinder = cursorRewinder;
         this.archives = archives;
-        this.channels = channels;
         this.targetBytes = targetBytes;
         this.residentCount = residentCount;
     }
@@ -74,14 +70,6 @@ final class EvictionRound {
     CompletableFuture<EvictionReport> startRound() {
         addAllRooms();
         return report;
-    }
-
-    /** Returns whether the event at {@code position} may become a stub without a further question to the members. */
-    boolean isEvicting(Room room, int position) {
-        return runningBatch != null
-                && runningBatch.candidate.room.equals(room)
-                && position >= runningBatch.startPosition
-                && position < runningBatch.endPosition;
     }
 
     private void addAllRooms() {
@@ -106,27 +94,29 @@ final class EvictionRound {
 
     /** Each step is a task of its own, so that requests go first and no future hides an exception. */
     private void scheduleStep(Runnable step) {
-        context.scheduler().scheduleAction(context.scheduler().getNow() + 1, step);
+        context.scheduler().scheduleAction(context.scheduler().getNow() + 1, () -> {
+            if (storageAvailable.getAsBoolean()) {
+                step.run();
+            } else {
+                // Stubs take space, and only a purge frees that of the replaced rows.
+                finishRound("the disk is too full to evict history", false);
+            }
+        });
     }
 
     private void selectRoom() {
-        runningBatch = null;
         Candidate candidate = candidates.poll();
         if (evictedBytes >= targetBytes) {
             finishRound("", false);
-        } else if (candidate == null && passes.startNextPassIfDue()) {
+        } else if (candidate == null && cursorRewinder.getAsBoolean()) {
             undeliveredRooms.clear();
             addAllRooms();
         } else if (candidate == null) {
-            finishRound(
-                    describeRemainder(),
-                    passes.isConclusive()
-                            && undeliveredRooms.stream()
-                                    .allMatch(room -> listOtherMembers(room).isEmpty()));
+            finishRound(describeRemainder(), undeliveredRooms.stream().noneMatch(this::hasOtherMember));
         } else if (candidate.room.isDeleted()) {
             scheduleStep(this::selectRoom);
         } else if (candidate.hasDeliveredOwnEvents) {
-            startBatch(candidate);
+            extendBatch(candidate, candidate.room.getEvictedHistory().getCursor(), new ArrayList<>());
         } else {
             var _ = confirmOwnEvents(candidate.room, candidate.endPosition)
                     .thenAccept(isDelivered -> scheduleStep(() -> {
@@ -141,33 +131,19 @@ final class EvictionRound {
     }
 
     private String describeRemainder() {
-        if (!undeliveredRooms.isEmpty()) {
-            return "no other member has confirmed this server's events in " + undeliveredRooms.size()
-                    + " of the rooms with old history (a sole archive does not count)";
-        }
-        if (!passes.isConclusive()) {
-            return "a member that may hold the second copy of old history did not answer, and is asked again after a day or a start";
-        }
-        return archives.size() > 1
+        return undeliveredRooms.isEmpty()
                 ? "no further history can be evicted"
-                : "no further history can be evicted (with one archive, the last member that holds a message keeps it)";
+                : "no other member has confirmed this server's events in " + undeliveredRooms.size()
+                        + " of the rooms with old history";
     }
 
-    /** Omits a sole archive, which keeps the chunks and its copy of the room on the same disk. */
-    private List<ArchiveChannel> listOtherMembers(Room room) {
-        return room.getServers().getJoinedServers().stream()
-                .filter(name -> !name.equals(context.getServerName()))
-                .map(channels)
-                .filter(member -> !archives.equals(List.of(member)))
-                .toList();
+    private boolean hasOtherMember(Room room) {
+        return !room.getServers().getJoinedServers().stream().allMatch(context.getServerName()::equals);
     }
 
     /** Completes with whether another member holds each own event below {@code endPosition}. A lost disk takes the chunks' keys along. */
     private CompletableFuture<Boolean> confirmOwnEvents(Room room, int endPosition) {
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
-        // A sole archive that is a member keeps the chunks and its copy of the room on the same disk.
-        Set<String> excludedNames =
-                archives.size() == 1 ? Set.of(archives.getFirst().getServerName()) : Set.of();
         for (int index = 0; index < room.getChains().getBranchCount(); index++) {
             Branch branch = room.getChains().getBranch(index);
             if (branch.getOrigin().getCertificate().name().equals(context.getServerName())) {
@@ -177,74 +153,27 @@ final class EvictionRound {
                 }
                 EventId eventId = event.getId();
                 result = result.thenCompose(isDelivered -> isDelivered
-                        ? holders.findOtherHolder(room.getId(), eventId, excludedNames)
+                        ? holders.findOtherHolder(room.getId(), eventId)
                         : CompletableFuture.completedFuture(false));
             }
         }
         return result;
     }
 
-    /** Two disks must hold each content afterwards: two archives, or the sole archive and another member. */
-    private void startBatch(Candidate candidate) {
-        Room room = candidate.room;
-        int startPosition = room.getEvictedHistory().getCursor();
-        int endPosition = findBatchEnd(candidate, startPosition);
-        Batch batch = new Batch(candidate, startPosition, endPosition, _ -> true);
-        if (archives.size() > 1) {
-            extendBatch(batch, startPosition, new ArrayList<>());
-            return;
-        }
-        runningBatch = batch;
-        SecondCopyCheck check = new SecondCopyCheck(
-                context.scheduler(),
-                room,
-                room.getEvictedHistory().listRuns(startPosition, endPosition),
-                listOtherMembers(room));
-        var _ = check.startCheck()
-                .thenAccept(provenPositions -> scheduleStep(() -> {
-                    if (provenPositions.isPresent()) {
-                        if (check.isInconclusive()) {
-                            passes.recordInconclusiveCheck();
-                        }
-                        extendBatch(
-                                new Batch(candidate, startPosition, endPosition, provenPositions.get()::get),
-                                startPosition,
-                                new ArrayList<>());
-                    } else {
-                        undeliveredRooms.add(candidate.room);
-                        selectRoom();
-                    }
-                }));
-    }
-
-    /** Bounds the texts that one task reads, by their stored lengths. */
-    private static int findBatchEnd(Candidate candidate, int startPosition) {
-        int limitPosition =
-                Math.min(candidate.endPosition, startPosition + MAX_BATCH_SEGMENTS * EvictedHistory.SEGMENT_LENGTH);
-        int position = startPosition;
-        for (long byteCount = 0;
-                position < limitPosition
-                        && (byteCount < MAX_BATCH_BYTES || position % EvictedHistory.SEGMENT_LENGTH != 0);
-                position++) {
-            StoredEvent event = candidate.room.getEvent(position);
-            byteCount += event.isEvicted() ? 0 : event.getTextLength();
-        }
-        return position;
-    }
-
-    private void extendBatch(Batch batch, int startPosition, List<EvictedHistory.Plan> plans) {
-        Candidate candidate = batch.candidate;
+    private void extendBatch(Candidate candidate, int startPosition, List<EvictedHistory.Plan> plans) {
         if (candidate.room.isDeleted()) {
             selectRoom();
             return;
         }
         evictionListener.accept(candidate.room, startPosition);
-        plans.add(candidate.room.getEvictedHistory().planEviction(startPosition, batch.isPermitted));
+        plans.add(candidate.room.getEvictedHistory().planEviction(startPosition));
         long byteCount =
                 plans.stream().mapToLong(EvictedHistory.Plan::countBytes).sum();
         int nextPosition = startPosition + EvictedHistory.SEGMENT_LENGTH;
-        if (nextPosition < batch.endPosition && byteCount < Math.min(MAX_BATCH_BYTES, targetBytes - evictedBytes)) {
-            scheduleStep(() -> extendBatch(batch, nextPosition, plans));
+        if (nextPosition < candidate.endPosition
+                && plans.size() < MAX_BATCH_SEGMENTS
+                && byteCount < Math.min(MAX_BATCH_BYTES, targetBytes - evictedBytes)) {
+            scheduleStep(() -> extendBatch(candidate, nextPosition, plans));
             return;
         }
         List<HistoryChunk.Sealed> chunks =
@@ -303,7 +232,6 @@ final class EvictionRound {
     }
 
     private void finishRound(String obstacle, boolean isExhausted) {
-        runningBatch = null;
         report.complete(new EvictionReport(evictedBytes, obstacle, isExhausted));
     }
 }

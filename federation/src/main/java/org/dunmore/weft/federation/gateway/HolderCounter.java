@@ -72,11 +72,11 @@ public final class HolderCounter {
                 .thenApply(List::size);
     }
 
-    /** Completes with whether one of a few members, connected ones first, confirms the event. A silent room has no links. {@code excludedNames} are not asked. */
-    public CompletableFuture<Boolean> findOtherHolder(RoomId roomId, EventId eventId, Set<String> excludedNames) {
+    /** Completes with whether one of a few members, connected ones first, confirms the event. A silent room has no links. */
+    public CompletableFuture<Boolean> findOtherHolder(RoomId roomId, EventId eventId) {
         RoomReplica replica = replicator.findReplica(roomId);
         List<Peer> members = new ArrayList<>(replica == null ? List.of() : replica.getMembers());
-        members.removeIf(member -> member.getNameHash() == ownNameHash || excludedNames.contains(member.getName()));
+        members.removeIf(member -> member.getNameHash() == ownNameHash);
         Collections.rotate(members, scheduler.drawRandom(members.size() + 1));
         members.sort(Comparator.comparing(member -> !member.isConnected()));
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);

@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.PackBuilder;
@@ -44,6 +45,10 @@ final class RoomArchive {
     private final SequencedSet<RoomId> appendedRoomIds = new LinkedHashSet<>();
     private final SequencedSet<RoomId> gapRoomIds = new LinkedHashSet<>();
     private final Set<RoomId> unarchivedRoomIds = new HashSet<>();
+
+    /** The rooms that have left {@link #gapRoomIds} for a fetch of evicted history, until their gap is filled. */
+    private final Set<RoomId> stalledGapRoomIds = new HashSet<>();
+
     private long lastRewriteMillis = Scheduler.DISTANT_PAST;
 
     RoomArchive(
@@ -85,11 +90,15 @@ final class RoomArchive {
 
     /** Returns whether events that were in a chunk are in none. */
     boolean isRewriting() {
-        return !gapRoomIds.isEmpty();
+        return !gapRoomIds.isEmpty() || !stalledGapRoomIds.isEmpty();
     }
 
     boolean isIdle() {
-        return !isImporting() && !isRewriting() && appendedRoomIds.isEmpty();
+        return !hasWork() && !isRewriting();
+    }
+
+    private boolean hasWork() {
+        return isImporting() || !gapRoomIds.isEmpty() || !appendedRoomIds.isEmpty();
     }
 
     long getLastRewriteMillis() {
@@ -97,12 +106,15 @@ final class RoomArchive {
     }
 
     int getUnarchivedRoomCount() {
-        return unarchivedRoomIds.size();
+        return (int) Stream.concat(unarchivedRoomIds.stream(), stalledGapRoomIds.stream())
+                .distinct()
+                .count();
     }
 
     private void handleDeleted(Room room) {
         appendedRoomIds.remove(room.getId());
         gapRoomIds.remove(room.getId());
+        stalledGapRoomIds.remove(room.getId());
         unarchivedRoomIds.remove(room.getId());
         index.deleteRoom(room);
     }
@@ -146,29 +158,35 @@ final class RoomArchive {
     }
 
     private void runSteps() {
-        for (int step = 0; step < STEPS_PER_TASK && !isIdle(); step++) {
+        for (int step = 0; step < STEPS_PER_TASK && hasWork(); step++) {
             if (importer.hasWork()) {
                 importer.runSlice();
             } else if (!storageAvailable.getAsBoolean()) {
                 alarm.wakeAfter(STORAGE_POLL_MILLIS);
                 return;
-            } else if (isRewriting()) {
-                runStep(gapRoomIds, getRoom(gapRoomIds.getFirst()), this::fillGap);
+            } else if (!gapRoomIds.isEmpty()) {
+                runStep(gapRoomIds, stalledGapRoomIds, getRoom(gapRoomIds.getFirst()), this::fillGap);
             } else {
-                runStep(appendedRoomIds, getRoom(appendedRoomIds.removeFirst()), this::extendArchive);
+                runStep(
+                        appendedRoomIds,
+                        unarchivedRoomIds,
+                        getRoom(appendedRoomIds.removeFirst()),
+                        this::extendArchive);
             }
         }
-        if (!isIdle()) {
+        if (hasWork()) {
             alarm.wakeAfter(1);
         }
     }
 
-    /** A room whose other members have left may have evicted history. It leaves {@code queue} until that is fetched. */
-    private void runStep(Set<RoomId> queue, Room room, Consumer<Room> step) {
+    /** A room whose other members have left may have evicted history. It moves from {@code queue} to {@code stalledIds} until that is fetched. */
+    private void runStep(Set<RoomId> queue, Set<RoomId> stalledIds, Room room, Consumer<Room> step) {
+        stalledIds.remove(room.getId());
         try {
             step.accept(room);
         } catch (EvictedContentException e) {
             queue.remove(room.getId());
+            stalledIds.add(room.getId());
             e.runAfterFetch(() -> {
                 if (!room.isDeleted() && queue.add(room.getId())) {
                     alarm.wakeNow();
@@ -190,7 +208,6 @@ final class RoomArchive {
     }
 
     private void extendArchive(Room room) {
-        unarchivedRoomIds.remove(room.getId());
         int startPosition = needsArchive(room) ? index.getEndPosition(room) : room.getLength();
         if (startPosition == room.getLength()) {
             return;

@@ -15,7 +15,8 @@ import org.dunmore.weft.federation.archive.EvictionReport;
 
 /**
  * The evictions of a random run. The other honest servers evict to two archives. The reliable one is honest and keeps its
- * disk. The other may be hostile, suffers every fault, and corrupts or drops chunks.
+ * disk. The other may be hostile, suffers every fault, and corrupts or drops chunks. A server that would have only one of
+ * them gets an honest server as its second.
  */
 final class RandomEviction {
     private final Simulation simulation;
@@ -40,10 +41,11 @@ final class RandomEviction {
                 simulation.getServer(random.nextInt(simulation.getServers().size()));
         for (SimulatedServer server : simulation.getServers()) {
             server.setArchiveSettings(new ArchiveSettings(
-                    Stream.of(unreliableArchive, reliableArchive)
+                    Stream.concat(Stream.of(unreliableArchive, reliableArchive), honest.stream())
                             .filter(archive -> !archive.equals(server))
                             .map(SimulatedServer::getName)
                             .distinct()
+                            .limit(2)
                             .toList(),
                     clients.stream().map(SimulatedServer::getName).toList(),
                     Long.MAX_VALUE));

@@ -10,18 +10,19 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.EvictedHistory;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The loss of one archive's disk loses no message, and the loss of all archives blocks nothing that the members can serve. */
 @Tag("slow")
 class ArchiveLossTest extends EvictionFixture {
-    @Test
-    @ExpectedToFail(value = "the departed member had the second copy", withExceptions = AssertionFailedError.class)
-    void messagesSurviveTheLeaveOfTheLastHolder() {
-        startFederation(ARCHIVE_INDEX);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void messagesSurviveTheLeaveOfTheLastHolder(int archiveCount) {
+        startWithArchives(archiveCount);
         sendHistory(0);
         evictHistory(0);
         fixture.setMembership(1, 1, "leave");
@@ -32,12 +33,10 @@ class ArchiveLossTest extends EvictionFixture {
         assertThat(countUnreadableEvents(0)).as("unreadable events").isEqualTo(0);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a member proves a run by its first and last event, which an erasure stores again",
-            withExceptions = AssertionFailedError.class)
-    void messagesBetweenTwoRedactedOnesKeepASecondCopy() {
-        startFederation(ARCHIVE_INDEX);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void messagesBetweenTwoRedactedOnesKeepASecondCopy(int archiveCount) {
+        startWithArchives(archiveCount);
         sendHistory(0);
         evictHistory(0);
         int segmentLength = EvictedHistory.SEGMENT_LENGTH;
@@ -53,12 +52,10 @@ class ArchiveLossTest extends EvictionFixture {
         assertThat(countUnreadableEvents(0, 1)).as("unreadable events").isEqualTo(0);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a restore prefers the backup's stubs to the replaced data's contents",
-            withExceptions = AssertionFailedError.class)
-    void restoreOverIntactDataKeepsTheSecondCopy() {
-        startFederation(ARCHIVE_INDEX);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void restoreOverIntactDataKeepsTheSecondCopy(int archiveCount) {
+        startWithArchives(archiveCount);
         EventId lastId = sendHistory(0);
         evictHistory(0);
         SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
@@ -78,12 +75,10 @@ class ArchiveLossTest extends EvictionFixture {
         assertThat(countUnreadableEvents(0, 1)).as("unreadable events").isEqualTo(0);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a join needs one member that can read all events with their signatures",
-            withExceptions = AssertionFailedError.class)
-    void serverJoinsIfTheMembersTogetherHoldEveryMessage() {
-        startFederation(ARCHIVE_INDEX);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void serverJoinsIfTheMembersTogetherHoldEveryMessage(int archiveCount) {
+        startWithArchives(archiveCount);
         // The members evict alternately, so each has stubs in every pack.
         for (int round = 0; round < 10; round++) {
             simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 1500, 100));
@@ -100,31 +95,6 @@ class ArchiveLossTest extends EvictionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only an hourly sample of one room starts the copy",
-            withExceptions = AssertionFailedError.class)
-    void addedArchiveIsFilledAfterAMissedSample() {
-        startFederation(ARCHIVE_INDEX);
-        sendHistory(0);
-        evictHistory(0);
-        fixture.getServer(SECOND_ARCHIVE_INDEX).kill();
-        fixture.restartServer(0, server -> configureArchives(server, ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX));
-        simulation.runFor(120_000);
-
-        fixture.getServer(SECOND_ARCHIVE_INDEX).start();
-        simulation.runFor(600_000);
-
-        assertThat(getHostedBytes(SECOND_ARCHIVE_INDEX))
-                .as(
-                        "bytes on the added archive, with the reported losses %s",
-                        fixture.getServer(0).getProcess().getArchives().getMissingChunkCounts())
-                .isEqualTo(getHostedBytes(ARCHIVE_INDEX));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "an erased stub waits for a chunk that no archive has",
-            withExceptions = AssertionFailedError.class)
     void erasureFinishesIfAllArchivesHaveLostItsChunk() {
         startFederation(ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX);
         createEvictedHistory();
@@ -139,6 +109,36 @@ class ArchiveLossTest extends EvictionFixture {
         assertThat(fixture.getServer(0).getProcess().getArchives().hasUnfinishedErasures())
                 .as("hasUnfinishedErasures")
                 .isFalse();
+    }
+
+    @Test
+    void restoredArchiveReturnsTheOtherEventsOfALostChunkWithAnErasure() {
+        startWithArchives(2);
+        createEvictedHistory();
+        SimulatedServer.Snapshot backup = fixture.getServer(ARCHIVE_INDEX).takeSnapshot();
+        fixture.restartServer(SECOND_ARCHIVE_INDEX, SimulatedServer::wipeDisk);
+        wipeFirstArchive();
+        fixture.getServer(ARCHIVE_INDEX).kill();
+        fixture.redactEvent(0, fixture.getRoom(0).getEvent(300).getId());
+        simulation.runFor(120_000);
+        assertThat(getArchives(0).hasUnfinishedErasures())
+                .as("an unreachable archive may hold the chunk")
+                .isTrue();
+        fixture.getServer(ARCHIVE_INDEX).start();
+        simulation.runUntil(() -> !getArchives(0).hasUnfinishedErasures(), 300_000, () -> "the erasure is unfinished");
+
+        fixture.restartServer(ARCHIVE_INDEX, server -> server.restoreBackup(backup));
+        simulation.runFor(900_000);
+
+        assertThat(fixture.getRoom(0).getEvent(300).isEvicted()).isFalse();
+        assertThat(fixture.getRoom(0).getEvent(301).isEvicted()).isFalse();
+        assertThat(fixture.getServer(0).getProcess().disk.listKeys(Table.ERASED_STUBS.createKey()))
+                .isEmpty();
+    }
+
+    private void startWithArchives(int archiveCount) {
+        startFederation(
+                IntStream.range(ARCHIVE_INDEX, ARCHIVE_INDEX + archiveCount).toArray());
     }
 
     private void wipeFirstArchive() {

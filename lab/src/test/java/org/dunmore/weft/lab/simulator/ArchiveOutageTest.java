@@ -13,9 +13,6 @@ import org.opentest4j.AssertionFailedError;
 /** Work that needs no evicted content does not wait for the two archives. */
 class ArchiveOutageTest extends EvictionFixture {
     @Test
-    @ExpectedToFail(
-            value = "the replicas delete the old chunk before the new one is written",
-            withExceptions = AssertionFailedError.class)
     void redactionKeepsARoomInTheServerLog() {
         startWithServerLogs();
         createEvictedHistory();
@@ -40,9 +37,6 @@ class ArchiveOutageTest extends EvictionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a room that waits for its archive is not counted",
-            withExceptions = AssertionFailedError.class)
     void statusReportsARoomThatCannotEnterTheServerLog() {
         startWithServerLogs();
         createEvictedHistory();
@@ -55,6 +49,11 @@ class ArchiveOutageTest extends EvictionFixture {
         assertThat(fixture.getServer(0).getNode().getServerLog().getStatus().unarchivedRoomCount())
                 .as("unarchivedRoomCount")
                 .isEqualTo(1);
+
+        simulation.selectServers(ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX).forEach(SimulatedServer::start);
+        simulation.runFor(120_000);
+        assertThat(fixture.getServer(0).getNode().getServerLog().getStatus().unarchivedRoomCount())
+                .isZero();
     }
 
     @Test

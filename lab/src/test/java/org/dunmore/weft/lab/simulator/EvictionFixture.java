@@ -7,6 +7,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.EvictedHistory;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.archive.ArchiveSettings;
+import org.dunmore.weft.federation.archive.Archives;
 import org.dunmore.weft.federation.archive.EvictionReport;
 
 /** Servers 0 and 1 share a room, and may evict to servers 2 and 3. The other servers are neither members nor archives. */
@@ -49,14 +50,15 @@ abstract class EvictionFixture {
     }
 
     /** Evicts everything permitted but the last segment, and makes the eviction durable. */
-    void evictHistory(int index) {
+    EvictionReport evictHistory(int index) {
         ServerProcess process = fixture.getServer(index).getProcess();
         CompletableFuture<CompletableFuture<EvictionReport>> round = new CompletableFuture<>();
         process.runTask(() ->
                 round.complete(process.getArchives().evictHistory(Long.MAX_VALUE, EvictedHistory.SEGMENT_LENGTH)));
-        simulation.awaitResult(round.thenCompose(report -> report));
+        EvictionReport result = simulation.awaitResult(round.thenCompose(report -> report));
         process.runAfterSync(() -> {});
         simulation.runFor(1000);
+        return result;
     }
 
     /** Server 0 sends and evicts a history. Returns the ID of its last message, which is not evicted. */
@@ -77,9 +79,7 @@ abstract class EvictionFixture {
     }
 
     long getHostedBytes(int archiveIndex) {
-        return fixture.getServer(archiveIndex)
-                .getProcess()
-                .getArchives()
+        return getArchives(archiveIndex)
                 .getHostedBytesByOwner()
                 .getOrDefault(fixture.getServer(0).getName(), 0L);
     }
@@ -92,6 +92,10 @@ abstract class EvictionFixture {
 
     void killArchives() {
         simulation.selectServers(ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX).forEach(SimulatedServer::kill);
+    }
+
+    Archives getArchives(int index) {
+        return fixture.getServer(index).getProcess().getArchives();
     }
 
     private static List<String> listNames(List<SimulatedServer> servers) {

@@ -18,7 +18,6 @@ class StorageGrowthTest extends EvictionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "eviction writes stubs while no purge can run", withExceptions = AssertionFailedError.class)
     void evictionUsesNoReserveOfAFullDisk() {
         sendHistory(0);
         fixture.getServer(0).getProcess().setStorageAvailable(false);
@@ -26,6 +25,26 @@ class StorageGrowthTest extends EvictionFixture {
         evictHistory(0);
 
         assertThat(countStubs(0)).as("stubs written on the full disk").isEqualTo(0);
+    }
+
+    @Test
+    void erasureRestoresNoChunkOnAFullDisk() {
+        createEvictedHistory();
+        long stubCount = countStubs(0);
+        fixture.splitNetwork(0);
+        restartServer(0);
+        fixture.redactEvent(0, fixture.getRoom(0).getEvent(300).getId());
+        simulation.runUntil(getArchives(0)::hasUnfinishedErasures, 60_000, () -> "the stub is not erased");
+
+        fixture.getServer(0).getProcess().setStorageAvailable(false);
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(120_000);
+        assertThat(countStubs(0)).isEqualTo(stubCount);
+
+        fixture.getServer(0).getProcess().setStorageAvailable(true);
+        simulation.runFor(120_000);
+        assertThat(getArchives(0).hasUnfinishedErasures()).isFalse();
+        assertThat(countStubs(0)).isLessThan(stubCount);
     }
 
     @Test

@@ -65,14 +65,24 @@ public final class DiskBudget {
     }
 
     void startEnforcing(DiskPurger purger) {
-        if (!getArchiveNames().isEmpty()) {
+        if (permitsEviction()) {
             // Otherwise each start would copy the files again that the last run had no space for.
             long usedBytes = database.measureFileBytes();
             long unmirroredBytes = database.countUnmirroredBytes();
             setMirrorSuspended(
                     unmirroredBytes > usedBytes / 4 && usedBytes + unmirroredBytes > computeBudgetBytes(usedBytes));
             scheduleCheck(purger);
+        } else if (!getArchiveNames().isEmpty()) {
+            var _ = context.eventLoop()
+                    .scheduleWithFixedDelay(this::restoreHistoryIfSpare, 0, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
         }
+    }
+
+    /** A sole archive may have the only copy of evicted history, so that returns, also beyond a configured budget. */
+    private void restoreHistoryIfSpare() {
+        long usedBytes = database.measureFileBytes();
+        archives.setRestoringHistory(
+                usedBytes + database.countUnmirroredBytes() < computeDefaultBudgetBytes(usedBytes));
     }
 
     Report collectReport() {
@@ -82,14 +92,14 @@ public final class DiskBudget {
                 .mapToLong(room -> room.getEvictedHistory().findEndPosition())
                 .sum();
         List<String> problems = new ArrayList<>();
-        if (getArchiveNames().isEmpty() ? usedBytes > budgetBytes : !obstacle.isEmpty()) {
+        if (permitsEviction() ? !obstacle.isEmpty() : usedBytes > budgetBytes) {
             problems.add("The database takes %d MiB of its budget of %d MiB, and %s."
                     .formatted(
                             usedBytes >> 20,
                             budgetBytes >> 20,
-                            getArchiveNames().isEmpty()
-                                    ? "nothing is evicted, because storage.archives names no server"
-                                    : obstacle));
+                            permitsEviction()
+                                    ? obstacle
+                                    : "nothing is evicted, because storage.archives names fewer than two servers"));
         }
         if (isMirrorSuspended) {
             problems.add("The database has no mirror, because storage.budget_mib leaves no space for one.");
@@ -97,9 +107,18 @@ public final class DiskBudget {
         if (getArchiveNames().isEmpty() && evictedCount > 0) {
             problems.add("History is evicted, but storage.archives names no server. Name its archive again.");
         }
+        if (getArchiveNames().size() == 1) {
+            problems.add("Eviction needs two archives, but storage.archives names one. "
+                    + (evictedCount > 0 ? "It may have the only copy of the history that is still evicted. " : "")
+                    + "Name a second.");
+        }
+        archives.listUnverifiedArchives()
+                .forEach(name -> problems.add(
+                        "The archive %s is not yet known to hold all chunks of evicted history. Keep the other archives until it is."
+                                .formatted(name)));
         archives.getMissingChunkCounts()
                 .forEach((name, count) -> problems.add(
-                        "The archive %s has lost %d chunks of evicted history. Restore it from a backup, unless another archive holds them."
+                        "The archive %s has lost %d chunks of evicted history, or has not received them. Restore it from a backup, unless another archive holds them."
                                 .formatted(name, count)));
         return new Report(
                 budgetBytes, usedBytes, getArchiveNames(), evictedCount, archives.getHostedBytesByOwner(), problems);
@@ -111,9 +130,15 @@ public final class DiskBudget {
 
     private long computeBudgetBytes(long usedBytes) {
         long configuredBytes = context.config().storage().budgetBytes();
-        return configuredBytes > 0
-                ? configuredBytes
-                : (long) (DEFAULT_DISK_SHARE * (usedBytes + database.getFreeBytes()));
+        return configuredBytes > 0 ? configuredBytes : computeDefaultBudgetBytes(usedBytes);
+    }
+
+    private long computeDefaultBudgetBytes(long usedBytes) {
+        return (long) (DEFAULT_DISK_SHARE * (usedBytes + database.getFreeBytes()));
+    }
+
+    private boolean permitsEviction() {
+        return context.config().storage().archives().permitsEviction();
     }
 
     private void scheduleCheck(DiskPurger purger) {
@@ -161,7 +186,8 @@ public final class DiskBudget {
     }
 
     private CompletableFuture<Void> purgeIfWorthwhile(DiskPurger purger, long usedBytes) {
-        if (unpurgedBytes < usedBytes / MAX_WRITE_AMPLIFICATION) {
+        if (unpurgedBytes < usedBytes / MAX_WRITE_AMPLIFICATION
+                || !context.commitGate().isStorageAvailable()) {
             return CompletableFuture.completedFuture(null);
         }
         return purger.repeatSlice(new TransactionSweep(context)::sweepSlice, 1)

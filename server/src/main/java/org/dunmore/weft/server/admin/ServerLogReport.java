@@ -87,8 +87,9 @@ public record ServerLogReport(
                     + ", so they cannot store this server's accounts. Upgrade one.");
         }
         if (unarchivedRooms > 0) {
-            problems.add("The server log is full, so only this disk holds the latest events of " + unarchivedRooms
-                    + " rooms. Run \"weft backup\" regularly.");
+            problems.add(
+                    "The server log is full or waits for evicted history, so only this disk holds the latest events of "
+                            + unarchivedRooms + " rooms. Run \"weft backup\" regularly.");
         }
         if (unarchivedUploads > 0) {
             problems.add(unarchivedUploads + " uploads of rooms without another server have no copy in the server log."

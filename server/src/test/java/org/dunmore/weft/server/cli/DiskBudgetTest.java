@@ -23,11 +23,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** North is always over its budget. South is a member of the room, and the archive hq is not. */
+/** North is always over its budget. South is a member of the room, and the archives hq and vault are not. */
 @Tag("slow")
 class DiskBudgetTest extends FederationFixture {
     private static final int MESSAGE_COUNT = 1700;
-    private static final String NORTH_SETTINGS = "budget_mib = 1\narchives = [\"hq\"]";
+    private static final String NORTH_SETTINGS = "budget_mib = 1\narchives = [\"hq\", \"vault\"]";
+    private static final List<String> ARCHIVE_NAMES = List.of("hq", "vault");
 
     private final List<String> texts = new ArrayList<>();
     private JsonClient bob;
@@ -40,8 +41,10 @@ class DiskBudgetTest extends FederationFixture {
     void evictHistory() throws Exception {
         bob = addSouth();
         configureStorage("south", "");
-        federation.addServer("hq");
-        configureStorage("hq", "archive_clients = [\"north\"]");
+        for (String name : ARCHIVE_NAMES) {
+            federation.addServer(name);
+            configureStorage(name, "archive_clients = [\"north\"]");
+        }
         dave = federation.registerUser("north", "dave");
         TrainingRun.joinRoom(dave, roomId, "north");
         daveToken = dave.get("/sync").path("next_batch").asString();
@@ -128,7 +131,7 @@ class DiskBudgetTest extends FederationFixture {
     @Test
     void restoreOfAnEarlierBackupKeepsEvictedHistory() throws Exception {
         federation.stopServer("south");
-        federation.stopServer("hq");
+        stopArchives();
         federation.stopServer("north");
         runOn("north", "restore", directory.resolve("early-backup"));
         federation.startServer("north");
@@ -142,6 +145,7 @@ class DiskBudgetTest extends FederationFixture {
     @Test
     void archiveKeepsItsChunksInABackupAndInARestoreOfAnEarlierOne() throws Exception {
         federation.stopServer("south");
+        federation.stopServer("vault");
         JsonNode hostedBytes = federation.createAdminClient("hq").get("/status").at("/storage/hosted_bytes");
         federation.stopServer("hq");
         runOn("hq", "restore", directory.resolve("empty-archive"));
@@ -161,25 +165,28 @@ class DiskBudgetTest extends FederationFixture {
     }
 
     @Test
-    void soleArchiveDoesNotCountAsTheOtherMember() throws Exception {
-        configureStorage("south", "archive_clients = [\"north\"]");
+    void soleArchiveGetsNoHistoryAndReturnsWhatItHas() throws Exception {
+        federation.stopServer("south");
+        stopArchives();
         Path file = federation.getConfigFile("north");
         Files.writeString(file, Files.readString(file).replace(NORTH_SETTINGS, ""));
+        configureStorage("north", "budget_mib = 1\narchives = [\"hq\"]");
+        assertThat(getStorageStatus().path("problems").toString())
+                .contains("Eviction needs two archives", "the only copy", "hq is not yet known to hold all chunks");
+
+        federation.startServer("hq");
         restartNorth();
-        while (texts.size() < MESSAGE_COUNT + 256) {
-            sendText("later text");
-        }
-        awaitEqualRooms();
+        assertThat(readAllTexts(alice)).endsWith(texts.toArray(String[]::new));
+        waitUntil(() -> getStorageStatus().path("evicted_events").asInt() == 0);
 
-        configureStorage("north", "budget_mib = 1\narchives = [\"south\"]");
-
-        waitUntil(() -> getStorageStatus().path("problems").toString().contains("a sole archive does not count"));
-        assertThat(getStorageStatus().path("evicted_events").asInt()).isEqualTo(512);
+        federation.stopServer("hq");
+        restartNorth();
+        assertThat(readAllTexts(alice)).endsWith(texts.toArray(String[]::new));
     }
 
     @Test
     void withoutAHolderOnlyOldHistoryFailsAndAnErasureFinishesLater() throws Exception {
-        federation.stopServer("hq");
+        stopArchives();
         federation.stopServer("south");
         restartNorth();
         assertThatThrownBy(() -> readAllTexts(alice)).hasMessageContaining("archive server");
@@ -202,7 +209,7 @@ class DiskBudgetTest extends FederationFixture {
     @Test
     void searchWithoutAHolderReturnsTheLocalHitsAndNoLastPage() throws Exception {
         String localId = sendText("last-secret-text");
-        federation.stopServer("hq");
+        stopArchives();
         federation.stopServer("south");
         restartNorth();
         Map<String, ?> query = Map.of("search_categories", Map.of("room_events", Map.of("search_term", "secret-text")));
@@ -220,7 +227,7 @@ class DiskBudgetTest extends FederationFixture {
 
     @Test
     void partialViewWithAShortEvictedBacklogSkipsNoMessageBeforeItsLeave() throws Exception {
-        federation.stopServer("hq");
+        stopArchives();
         federation.stopServer("south");
         restartNorth();
         String path = "/sync?timeout=20000&filter="
@@ -256,18 +263,26 @@ class DiskBudgetTest extends FederationFixture {
         restartNorth();
 
         waitUntil(hasTableCopy);
-        assertThat(getStorageStatus().path("problems")).isEmpty();
+        waitUntil(() -> getStorageStatus().path("problems").isEmpty());
     }
 
     @Test
     void membersReplaceAWipedArchiveForReadersAndTheStatusReportsIt() throws Exception {
-        federation.stopServer("hq");
-        DataDirectories.deleteDirectory(
-                ServerConfig.load(federation.getConfigFile("hq")).dataDirectory());
-        federation.startServer("hq");
+        stopArchives();
+        for (String name : ARCHIVE_NAMES) {
+            DataDirectories.deleteDirectory(
+                    ServerConfig.load(federation.getConfigFile(name)).dataDirectory());
+            federation.startServer(name);
+        }
         restartNorth();
         assertThat(readAllTexts(alice)).endsWith(texts.toArray(String[]::new)).isEqualTo(readAllTexts(bob));
         waitUntil(() -> getStorageStatus().path("problems").toString().contains("The archive hq has lost"));
+    }
+
+    private void stopArchives() throws Exception {
+        for (String name : ARCHIVE_NAMES) {
+            federation.stopServer(name);
+        }
     }
 
     /** Also publishes the address of {@code serverName}, so that the others can dial it. */

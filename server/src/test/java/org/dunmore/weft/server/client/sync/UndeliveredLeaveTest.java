@@ -67,7 +67,7 @@ class UndeliveredLeaveTest extends TwoServerRoom {
             return fetch;
         });
         EvictedHistory history = west.getRoom(room).getEvictedHistory();
-        history.evictSegment(history.planEviction(0, _ -> true));
+        history.evictSegment(history.planEviction(0));
 
         for (int attempt = 0; attempt < 3; attempt++) {
             CompletableFuture<TestUser.Reply> reply = alice.startRequest("/sync?timeout=20000&since=" + client.token);
