@@ -1,6 +1,6 @@
 // The ranked replay of docs/spec/resolution.md, written from that text alone.
 import { getEntry } from "./level-entries.js";
-import { appendToList } from "./collections.js";
+import { appendToList, memoize } from "./collections.js";
 import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { compareEvents } from "./identifiers.js";
 import { addBits, hasBit, removeBits, uniteBits, visitDifferences } from "./persistent-array.js";
@@ -38,6 +38,30 @@ function listHeads(events) {
   return [...new Set(events)].filter((event) => !hasBit(ancestors, event.ordinal));
 }
 
+/** The events that have none of the others as an ancestor. @param {StateEvent[]} events */
+function listRoots(events) {
+  /** @type {StateEvent[]} */
+  const roots = [];
+  for (const event of events.toSorted((first, second) => first.ordinal - second.ordinal)) {
+    if (!roots.some((root) => event.hasAncestor(root))) roots.push(event);
+  }
+  return roots;
+}
+
+/**
+ * The first event of `lineage` that does not have `event` as an ancestor.
+ * @param {StateEvent[]} lineage Each is an ancestor of the one before it. @param {StateEvent} event
+ */
+function findNewestVisible(lineage, event) {
+  let [low, high] = [0, lineage.length];
+  while (low < high) {
+    const middle = (low + high) >>> 1;
+    if (lineage[middle].hasAncestor(event)) low = middle + 1;
+    else high = middle;
+  }
+  return lineage.at(low);
+}
+
 /** @param {StateEvent[]} events @param {(event: StateEvent) => number} getPriority */
 function selectGreatest(events, getPriority) {
   return events
@@ -56,6 +80,8 @@ export class RankedReplay {
   #effective = new Set();
   /** By key index. @type {Map<number, StateEvent[]>} */
   #regionByKey = new Map();
+  /** The power levels of the region that an event ignores and that can restrict it. @type {(event: StateEvent) => StateEvent[]} */
+  #listIgnoredLevels;
 
   /**
    * @param {import("./state.js").StateEventTable} table @param {import("./restrictions.js").Restrictions} restrictions
@@ -73,6 +99,8 @@ export class RankedReplay {
       this.region.map((event) => event.ordinal),
     );
     for (const event of this.region) appendToList(this.#regionByKey, event.keyIndex, event);
+    const listLevels = restrictions.indexLevels(this.region.filter((event) => hasEmptyKey(event, POWER_LEVELS)));
+    this.#listIgnoredLevels = memoize((event) => listLevels(event).filter((other) => ignoresEvent(event, other)));
   }
 
   /** @returns {import("./state.js").State} */
@@ -134,14 +162,13 @@ export class RankedReplay {
     const active = new Set([...this.#effective, ...alsoActive]);
     const initialWinner =
       alsoActive.length > 0 ? this.#findWinner(this.table.getKeyIndex(POWER_LEVELS, "")) : undefined;
-    const listLevels = restrictions.indexLevels([...active].filter((event) => hasEmptyKey(event, POWER_LEVELS)));
     /** @type {Map<string, StateEvent[]>} */
     const removalsByTarget = new Map();
     for (const event of active) if (isRemoval(event)) appendToList(removalsByTarget, event.stateKey, event);
 
     /** @param {StateEvent} event */
     const listIgnoredLevels = (event) =>
-      this.#getRank(event) < roundRank ? listLevels(event).filter((other) => ignoresEvent(event, other)) : [];
+      this.#getRank(event) < roundRank ? this.#listIgnoredLevels(event).filter((other) => active.has(other)) : [];
     /** Step 3. @param {StateEvent} event */
     const isRestricted = (event) =>
       !isOwnMemberEvent(event) &&
@@ -203,16 +230,23 @@ export class RankedReplay {
         (isWinning(event.levelsEvent) ||
           (event.levelsEvent !== undefined && initialWinner?.hasInLineage(event.levelsEvent) === true)),
     );
+    const admittedList = levelList.filter((other) => admitted.has(other));
+    // The loop changes only its current event, and visits ancestors first, so the result for one key is constant.
+    const findSource = memoize((/** @type {StateEvent | undefined} */ levelsEvent) => {
+      const lostEvents = this.#listLiveLineage(levelsEvent).filter((other) => !isWinning(other));
+      return lostEvents.find((other) => this.#getRank(other) >= roundRank) ?? lostEvents.at(-1);
+    });
+    const listWitnesses = memoize((/** @type {StateEvent} */ source) =>
+      listRoots(witnesses.filter((other) => other.hasAncestor(source))),
+    );
     for (const event of this.region) {
       if (!this.#isLive(event) || this.#getRank(event) > roundRank) continue;
-      const visibleEvents = levelList.filter((other) => !other.hasAncestor(event));
-      const admittedEvent = visibleEvents.find((other) => admitted.has(other));
+      const admittedEvent = findNewestVisible(admittedList, event);
       if (!admittedEvent || admittedEvent.sender === event.sender || event.levelsEvent?.hasInLineage(admittedEvent))
         continue;
-      const lostEvents = this.#listLiveLineage(event.levelsEvent).filter((other) => !isWinning(other));
-      const source = lostEvents.find((other) => this.#getRank(other) >= roundRank) ?? lostEvents.at(-1);
-      const isSpared = source && !witnesses.some((other) => other.hasAncestor(source) && !other.hasAncestor(event));
-      this.#applyLevels(event, admittedEvent, visibleEvents[0], isSpared === true);
+      const source = findSource(event.levelsEvent);
+      const isSpared = source !== undefined && listWitnesses(source).every((other) => other.hasAncestor(event));
+      this.#applyLevels(event, admittedEvent, findNewestVisible(levelList, event) ?? admittedEvent, isSpared);
     }
   }
 

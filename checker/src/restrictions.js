@@ -1,7 +1,7 @@
 // The restrictions of the ranked replay in docs/spec/resolution.md: what an event needs, and what power levels change.
 import { isDeepStrictEqual } from "node:util";
 import { getEntry } from "./level-entries.js";
-import { appendToList } from "./collections.js";
+import { appendToList, memoize } from "./collections.js";
 import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL, THIRD_PARTY_INVITE } from "./event-types.js";
 import { getServerName } from "./identifiers.js";
 import { hasEmptyKey } from "./state.js";
@@ -65,6 +65,11 @@ const hasRequiredLevel = (event) => ![MEMBER, SEAL, THIRD_PARTY_INVITE].includes
 export class Restrictions {
   /** @type {Map<StateEvent, Map<string, Change>>} */
   #userChanges = new Map();
+  /** Whether power levels change more than the entries of users. */
+  #isGeneral = memoize(
+    (/** @type {StateEvent} */ event) =>
+      !isDeepStrictEqual({ ...event.replaced?.content, users: 0 }, { ...event.content, users: 0 }),
+  );
 
   /** @param {import("./authorization.js").AuthorizationRules} rules */
   constructor(rules) {
@@ -124,15 +129,16 @@ export class Restrictions {
     /** By user ID, or by "" if more than the entries of users changes. @type {Map<string | undefined, StateEvent[]>} */
     const eventsByUser = new Map();
     for (const event of levelsEvents) {
-      const isGeneral = !isDeepStrictEqual({ ...event.replaced?.content, users: 0 }, { ...event.content, users: 0 });
       for (const userId of this.getUserChanges(event).keys()) {
-        if (userId !== "" || isGeneral) appendToList(eventsByUser, userId, event);
+        if (userId !== "" || this.#isGeneral(event)) appendToList(eventsByUser, userId, event);
       }
     }
+    /** @param {string | undefined} userId */
+    const listEvents = (userId) => eventsByUser.get(userId) ?? [];
     return (event) =>
       event.type === SEAL
         ? levelsEvents
-        : ["", event.sender, findTargetUser(event)].flatMap((userId) => eventsByUser.get(userId) ?? []);
+        : listEvents("").concat(listEvents(event.sender), listEvents(findTargetUser(event)));
   }
 
   /** The least new level of the demotions in `levelsEvent` that cover the sender of `event`. @param {StateEvent} levelsEvent @param {StateEvent} event */
@@ -180,7 +186,9 @@ export class Restrictions {
     const changes = this.getUserChanges(levelsEvent);
     const hasDefaultLevel =
       !this.rules.creators.has(userId) && getEntry(event.levelsEvent?.content.users, userId) === undefined;
-    return [includesEntry && changes.get(userId), hasDefaultLevel && changes.get("")].flatMap((change) => change || []);
+    return [includesEntry ? changes.get(userId) : undefined, hasDefaultLevel ? changes.get("") : undefined].filter(
+      (change) => change !== undefined,
+    );
   }
 }
 
