@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rootCertificate X.509 DER
  * @param clientTls null for plain HTTP
+ * @param httpsExpiryMillis the end of the validity of the certificate in {@code clientTls}
  */
 public record ServerSetup(
         ServerConfig config,
@@ -23,11 +24,14 @@ public record ServerSetup(
         TrustRoot trustRoot,
         ServerIdentity identity,
         String adminToken,
-        @Nullable SslContext clientTls) {
+        @Nullable SslContext clientTls,
+        @Nullable Long httpsExpiryMillis) {
 
     /** Throws {@link ConfigException}. */
     public static ServerSetup load(ServerConfig config, TimeSource time) {
         TrustRoot trustRoot = PemFiles.readTrustRoot(config);
+        ServerConfig.ClientTls tlsFiles = config.client().tls();
+        HttpsCredentials https = tlsFiles == null ? null : HttpsCredentials.read(tlsFiles);
         return new ServerSetup(
                 config,
                 time,
@@ -35,10 +39,7 @@ public record ServerSetup(
                 trustRoot,
                 PemFiles.readIdentity(config, trustRoot),
                 config.admin().readToken(),
-                createClientTls(config.client().tls()));
-    }
-
-    private static @Nullable SslContext createClientTls(ServerConfig.@Nullable ClientTls files) {
-        return files == null ? null : HttpsCredentials.read(files).createContext();
+                https == null ? null : https.createContext(),
+ https == null ? null : https.getExpiryMillis());
     }
 }

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.admin;
 
+import org.dunmore.weft.federation.peer.PeerStatus;
+import java.util.List;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.server.ServerContext;
@@ -31,6 +33,14 @@ public record AdminContext(
         return committer.isStorageAvailable()
                 ? DiskForecast.loadForecast(this).estimateDaysLeft(database.measureAvailableBytes())
                 : Double.valueOf(0);
+    }
+
+    /** Omits each server whose key is revoked: it cannot return until it has a new one. */
+    List<PeerStatus> listPeers() {
+        return node.getPeerStatuses().stream()
+                .filter(peer -> peer.descriptor() == null
+                        || node.isKeyCurrent(peer.descriptor().certificate()))
+                .toList();
     }
 
     long countPendingEvents() {

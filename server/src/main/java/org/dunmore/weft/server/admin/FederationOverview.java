@@ -61,9 +61,9 @@ public record FederationOverview(long time, boolean upToDate, List<ServerRow> se
                 Contact.REACHABLE,
                 now,
                 HealthSampler.measureHealth(context, context.countPendingEvents())));
-        for (PeerStatus peer : context.node().getPeerStatuses()) {
+        for (PeerStatus peer : context.listPeers()) {
             Descriptor descriptor = peer.descriptor();
-            if (descriptor == null || !context.node().isKeyCurrent(descriptor.certificate())) {
+            if (descriptor == null) {
                 continue;
             }
             ReportedServer reported = reportedServers.get(peer.name());

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.admin;
 
+import java.util.Set;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -51,7 +52,7 @@ final class Metrics {
                 context.clientServer().getConnectionCount());
 
         Node node = context.node();
-        List<PeerStatus> peers = node.getPeerStatuses();
+        List<PeerStatus> peers = context.listPeers();
         addGauge(
                 "pending_events",
                 "Events that peers have announced and not yet delivered",
@@ -72,6 +73,7 @@ final class Metrics {
                 overview.servers().stream()
                         .filter(FederationOverview.ServerRow::hasDamage)
                         .count());
+        Set<String> reportedUnreachable = Set.copyOf(overview.listNames(ReportedServer.Contact.UNREACHABLE));
         addGauge("peers_known", "Other servers of the federation", peers.size());
         addGauge(
                 "peers_connected",
@@ -80,10 +82,9 @@ final class Metrics {
         addGauge(
                 "peers_unreachable",
                 "Servers that are out of contact, directly and through others",
-                Stream.concat(
-                                sample.unreachableSince().keySet().stream(),
-                                overview.listNames(ReportedServer.Contact.UNREACHABLE).stream())
-                        .distinct()
+                peers.stream()
+                        .map(PeerStatus::name)
+                        .filter(name -> sample.unreachableSince().containsKey(name) || reportedUnreachable.contains(name))
                         .count());
         addGauge(
                 "peers_throttled",

@@ -38,6 +38,7 @@ public record ServerStatus(
         int generation,
         boolean keyCurrent,
         List<String> duplicatedServers,
+        @Nullable Long httpsExpiryMs,
         long time,
         @Nullable Long clockOffsetMs,
         boolean storageAvailable,
@@ -59,6 +60,9 @@ public record ServerStatus(
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .build();
 
+    /** Stands for the release of a server whose status has none. */
+    public static final String UNREPORTED_RELEASE = "0.3.0 or earlier";
+
     private static final int MAX_NAME_LENGTH = 80;
 
     static final int LOW_DISK_DAYS = 14;
@@ -78,7 +82,7 @@ public record ServerStatus(
 
     static ServerStatus collectStatus(AdminContext context, ClockMonitor clock) {
         Node node = context.node();
-        List<PeerStatus> peers = node.getPeerStatuses();
+        List<PeerStatus> peers = context.listPeers();
         Reachability.Sample sample = context.clientApi().getReachability().sampleServers();
         Map<String, FederationOverview.ServerRow> overviewRows =
                 FederationOverview.collectOverview(context, sample).servers().stream()
@@ -97,6 +101,7 @@ public record ServerStatus(
                 context.setup().identity().certificate().generation(),
                 node.isOwnKeyCurrent(),
                 node.listDuplicatedServers(),
+                context.setup().httpsExpiryMillis(),
                 context.server().time().getWallMillis(),
                 clock.estimateOffsetMillis(),
                 context.committer().isStorageAvailable(),

@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.cli;
 
+import org.dunmore.weft.federation.wire.Release;
+import org.dunmore.weft.server.admin.ServerStatus;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -143,22 +146,48 @@ abstract class DataCommand implements Callable<Integer> {
                 throw new ConfigException(target + " is inside data_directory, so it would be lost with the data");
             }
             // Reports a stopped server or a wrong token before the copy of the uploads.
-            sendAfterRepair(config, admin -> admin.get("/status"));
+            requireSameRelease(sendAfterRepair(config, admin -> admin.get("/status")));
             try (PartialOutput output = new PartialOutput(target)) {
                 Path staging = output.getDirectory();
                 MediaDirectory media = new MediaDirectory(config.dataDirectory());
                 // An erasure after the checkpoint deletes a file that the checkpoint lists.
                 media.copyUploads(staging);
-                copyCheckpoint(config, staging);
+                DataDirectories.moveFiles(createCheckpoint(config), staging);
                 media.copyUploads(staging);
                 Database.purgeBackup(staging);
                 try (Database database = Database.openForSalvage(staging)) {
                     new MediaDirectory(staging).deleteErasedCopies(media, new OverlayStore(database), config.media());
                 }
                 String content = verifyDirectory(staging, new MediaDirectory(staging), config);
+                List<MediaId> lostIds = listLostUploads(config, staging);
                 output.publishDirectory();
                 return "Saved " + content + " in " + target
-                        + describeMissingUploads(listMissingUploads(target, config));
+                        + describeMissingUploads(lostIds);
+            }
+        }
+
+        /** The backup is rewritten in this release's format, which an earlier release cannot restore. */
+        private static void requireSameRelease(JsonNode status) {
+            String release = status.path("release").stringValue(ServerStatus.UNREPORTED_RELEASE);
+            if (!release.equals(Release.CURRENT.toString())) {
+                throw new ConfigException("the running server is Weft " + release + " and this command "
+                        + Release.CURRENT + "; take the backup with the \"weft\" of the server's release");
+            }
+        }
+
+        /** Lists the uploads that {@code staging} lacks, except those that the server has erased since the checkpoint. */
+        private List<MediaId> listLostUploads(ServerConfig config, Path staging) throws IOException {
+            List<MediaId> missingIds = listMissingUploads(staging, config);
+            if (missingIds.isEmpty()) {
+                return missingIds;
+            }
+            Path checkpoint = createCheckpoint(config);
+            try (Database database = Database.openForSalvage(checkpoint)) {
+                Set<MediaId> listedIds =
+                        Set.copyOf(MediaDirectory.listEntryIds(new OverlayStore(database), config.media()));
+                return missingIds.stream().filter(listedIds::contains).toList();
+            } finally {
+                DataDirectories.deleteDirectory(checkpoint);
             }
         }
 
@@ -185,14 +214,14 @@ abstract class DataCommand implements Callable<Integer> {
             }
         }
 
-        private void copyCheckpoint(ServerConfig config, Path staging) throws IOException {
+        private Path createCheckpoint(ServerConfig config) {
             String name = sendAfterRepair(config, admin -> admin.postWithoutTimeout("/checkpoints"))
                     .path("name")
                     .asString();
             if (!name.matches(Database.CHECKPOINT_PREFIX + "[0-9]+")) {
                 throw new ConfigException("admin.listen is not the address of a Weft server");
             }
-            DataDirectories.moveFiles(config.dataDirectory().resolve(name), staging);
+            return config.dataDirectory().resolve(name);
         }
     }
 }

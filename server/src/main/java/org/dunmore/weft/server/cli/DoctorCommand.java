@@ -94,6 +94,7 @@ final class DoctorCommand implements Callable<Integer> {
                         "certificate",
                         "another process uses the key of " + name + ", as on a cloned machine; stop one of the two");
             }
+            checkServedHttps(status, setup.httpsExpiryMillis());
             checkReleases(status);
             checkDisk(status);
             checkDamage(status);
@@ -132,7 +133,7 @@ final class DoctorCommand implements Callable<Integer> {
         }
         ServerConfig.ClientTls tls = config.client().tls();
         if (tls != null) {
-            checkHttpsExpiry(HttpsCredentials.read(tls));
+            checkHttpsExpiry("the HTTPS certificate", HttpsCredentials.read(tls).getExpiryMillis());
         } else if (!config.client().listen().getAddress().isLoopbackAddress()) {
             printFinding(
                     Level.WARNING,
@@ -165,21 +166,35 @@ final class DoctorCommand implements Callable<Integer> {
         }
     }
 
-    private void checkHttpsExpiry(HttpsCredentials credentials) {
-        Instant expiry = credentials.chain().getFirst().getNotAfter().toInstant();
+    /** A server reads the certificate only at its start. One of release 0.4.0 or earlier does not report it. */
+    private void checkServedHttps(ServerStatus status, @Nullable Long fileExpiryMillis) {
+        Long servedExpiryMillis = status.httpsExpiryMs();
+        if (Release.CURRENT.toString().equals(status.release()) && !Objects.equals(servedExpiryMillis, fileExpiryMillis)) {
+            printFinding(
+                    Level.WARNING,
+                    "clients",
+                    "the running server does not present the HTTPS certificate of client.tls_certificate_file; restart it");
+            if (servedExpiryMillis != null) {
+                checkHttpsExpiry("the running server's HTTPS certificate", servedExpiryMillis);
+            }
+        }
+    }
+
+    private void checkHttpsExpiry(String subject, long expiryMillis) {
+        Instant expiry = Instant.ofEpochMilli(expiryMillis);
         Duration remaining = Duration.between(Instant.now(), expiry);
         if (remaining.isNegative()) {
-            printFinding(Level.ERROR, "clients", "the HTTPS certificate expired at " + expiry);
+            printFinding(Level.ERROR, "clients", subject + " expired at " + expiry);
         } else {
             printFinding(
                     remaining.toDays() < HTTPS_WARNING_DAYS ? Level.WARNING : Level.OK,
                     "clients",
-                    "the HTTPS certificate expires at " + expiry);
+                    subject + " expires at " + expiry);
         }
     }
 
     private void checkReleases(ServerStatus status) {
-        String ownRelease = Objects.requireNonNullElse(status.release(), "0.3.0 or earlier");
+        String ownRelease = Objects.requireNonNullElse(status.release(), ServerStatus.UNREPORTED_RELEASE);
         if (ownRelease.equals(Release.CURRENT.toString())) {
             printFinding(Level.OK, "release", "Weft " + ownRelease);
         } else {

@@ -43,6 +43,10 @@ public record HttpsCredentials(List<X509Certificate> chain, PrivateKey key) {
         return new HttpsCredentials(chain, key);
     }
 
+    public long getExpiryMillis() {
+        return chain.getFirst().getNotAfter().toInstant().toEpochMilli();
+    }
+
     public SslContext createContext() {
         try {
             return SslContextBuilder.forServer(key, chain)

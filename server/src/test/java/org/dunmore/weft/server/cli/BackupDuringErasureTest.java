@@ -14,16 +14,12 @@ import java.util.Map;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 import tools.jackson.databind.JsonNode;
 
 class BackupDuringErasureTest extends FederationFixture {
     /** A proxy of the admin API places the upload directly before the backup's checkpoint, and the erasure directly after it. */
     @Test
-    @ExpectedToFail(
-            value = "the file exists during neither copy of the uploads",
-            withExceptions = AssertionFailedError.class)
     void uploadThatIsErasedDuringABackupIsNotReportedAsMissing() throws Exception {
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.createContext("/", exchange -> {

@@ -6,16 +6,12 @@ import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server south has {@code client.max_encrypted_members = 0}. */
 @Tag("slow")
 class DisabledEncryptionTest extends FederationFixture {
     @Test
-    @ExpectedToFail(
-            value = "the setting applies only to local changes of the state, not to sends",
-            withExceptions = AssertionError.class)
-    void userCannotSendInARoomThatAnotherServerHasEncrypted() throws Exception {
+    void userCannotSendInOrJoinARoomThatAnotherServerHasEncrypted() throws Exception {
         JsonClient bob = addSouth();
         federation.stopServer("south");
         federation.editConfig("south", "# max_encrypted_members = 250", "max_encrypted_members = 0");
@@ -32,5 +28,11 @@ class DisabledEncryptionTest extends FederationFixture {
                         roomPath + "/send/m.room.encrypted/1",
                         Map.of("algorithm", "m.megolm.v1.aes-sha2", "ciphertext", "AwgA")))
                 .hasMessageContaining("max_encrypted_members");
+
+        bob.post(roomPath + "/leave", Map.of());
+        awaitEqualRooms();
+        alice.post(roomPath + "/invite", Map.of("user_id", "@bob:south"));
+        waitUntil(() -> bob.get("/sync").at("/rooms/invite").has(roomId));
+        assertThatThrownBy(() -> bob.post(roomPath + "/join", Map.of())).hasMessageContaining("max_encrypted_members");
     }
 }

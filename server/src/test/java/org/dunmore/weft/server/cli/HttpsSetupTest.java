@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpsSetupTest {
     private static final String ECDSA = "ec -pkeyopt ec_paramgen_curve:P-256";
@@ -71,9 +70,6 @@ class HttpsSetupTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "doctor reads the file, not the certificate that the listener presents",
-            withExceptions = AssertionError.class)
     void doctorWarnsWhileTheServedCertificateExpiresSoon() throws Exception {
         try (LocalFederation federation = new LocalFederation(directory)) {
             federation.addServer("north");

@@ -7,15 +7,11 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server south is gone for good, and its key is revoked. */
 @Tag("slow")
 class RetiredServerTest extends FederationFixture {
     @Test
-    @ExpectedToFail(
-            value = "the peer rows of the status and the metrics ignore revocations",
-            withExceptions = AssertionError.class)
     void revokedServerIsNotCountedAsUnreachable() throws Exception {
         addSouth();
         federation.stopServer("south");

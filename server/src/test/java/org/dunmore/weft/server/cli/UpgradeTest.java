@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Opens what the releases with data formats 3, 5, 6 and 7 wrote. scripts/create-upgrade-fixture.py made the archives. */
@@ -92,9 +91,6 @@ class UpgradeTest {
 
     /** A mock of 0.3.0's admin API offers that release's backup as its checkpoint. */
     @Test
-    @ExpectedToFail(
-            value = "the backup rewrites the rows of Table.RUNS in the current format, which 0.3.0 reports as damage",
-            withExceptions = AssertionError.class)
     void backupOfARunningEarlierReleaseIsRefusedOrKeepsItsFormat() throws Exception {
         extractFixture("format-6");
         String checkpointName = Database.CHECKPOINT_PREFIX + 1;

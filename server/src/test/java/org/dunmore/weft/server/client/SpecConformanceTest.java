@@ -45,9 +45,6 @@ class SpecConformanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the deletion of an alias does not update m.room.canonical_alias",
-            withExceptions = AssertionError.class)
     void deletedAliasIsNoLongerCanonical() {
         amal.delete("/directory/room/#ward:a.test", "").assertOk();
 
@@ -55,7 +52,6 @@ class SpecConformanceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only local aliases are validated", withExceptions = AssertionError.class)
     void canonicalAliasThatItsRemoteServerLacksIsRefused() {
         server.gateway.reachablePeers.put("b.test", new ApiFixture("b.test").gateway);
         amal.get("/directory/room/#absent:b.test").assertError(404, "M_NOT_FOUND");
@@ -73,7 +69,6 @@ class SpecConformanceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each state PUT creates an event", withExceptions = AssertionError.class)
     void repeatedStatePutReturnsTheFirstEvent() {
         String path = roomPath + "/state/m.room.topic";
         String firstId = amal.put(path, "{'topic':'water'}").getString("event_id");
@@ -82,7 +77,24 @@ class SpecConformanceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "invalid UTF-8 gets M_BAD_JSON", withExceptions = AssertionError.class)
+    void repeatedStatePutIsWrittenAfterARedactionOrAnotherChange() {
+        String path = roomPath + "/state/m.room.topic";
+        String firstId = amal.put(path, "{'topic':'water'}").getString("event_id");
+        amal.put(roomPath + "/redact/" + firstId + "/1", "{}").assertOk();
+        String secondId = amal.put(path, "{'topic':'water'}").getString("event_id");
+        bo.joinRoom(roomId).assertOk();
+
+        assertThat(List.of(firstId, secondId, amal.put(path, "{'topic':'water'}").getString("event_id")))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void canonicalAliasOfAnUnreachableServerIsAccepted() {
+        amal.put(roomPath + "/state/m.room.canonical_alias", "{'alias':'#ward:b.test'}")
+                .assertOk();
+    }
+
+    @Test
     void invalidUtf8IsNotJson() {
         byte[] body = {'{', '"', 'a', '"', ':', '"', (byte) 0x81, '"', '}'};
 
@@ -92,9 +104,6 @@ class SpecConformanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the join rule restricted is accepted, and treated as invite",
-            withExceptions = AssertionError.class)
     void restrictedJoinRuleIsRefusedOrAdmitsAMemberOfTheSpace() {
         String spaceId = amal.createRoom("{'preset':'public_chat','creation_content':{'type':'m.space'}}");
         bo.joinRoom(spaceId).assertOk();

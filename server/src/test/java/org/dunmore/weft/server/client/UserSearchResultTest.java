@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The order and the properties of the user directory's results. */
@@ -14,9 +13,6 @@ class UserSearchResultTest {
     private final User omar = server.registerUser("omar");
 
     @Test
-    @ExpectedToFail(
-            value = "the search keeps the lowest user IDs, without a ranking",
-            withExceptions = AssertionError.class)
     void exactMatchIsAmongTheFirstTenResults() {
         omar.put("/profile/" + omar.id + "/displayname", "{'displayname':'Ali'}")
                 .assertOk();
@@ -29,7 +25,6 @@ class UserSearchResultTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a result has only the display name", withExceptions = AssertionError.class)
     void resultHasTheAvatarOfARoomMember() {
         String avatarUrl = "mxc://a.test/avatar";
         omar.put("/profile/" + omar.id + "/avatar_url", "{'avatar_url':'" + avatarUrl + "'}")

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.common;
 
+import org.dunmore.weft.core.codec.Utf8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -27,9 +28,12 @@ public record JsonFields(ObjectNode object) {
         if (object != null) {
             return new JsonFields(object);
         }
+        if (Utf8.decode(request.getBody()) == null) {
+            throw new MatrixException(400, "M_NOT_JSON", "the request body is not valid UTF-8");
+        }
         if (isJson(request.getBody())) {
             throw MatrixException.createBadJsonError(
-                    "the request body must be a JSON object in valid UTF-8, without duplicate"
+                    "the request body must be a JSON object without duplicate"
                             + " names, unpaired surrogates or oversized numbers, and at most " + Json.MAX_DEPTH
                             + " levels deep");
         }

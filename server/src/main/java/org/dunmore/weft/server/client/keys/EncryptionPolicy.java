@@ -87,6 +87,28 @@ public final class EncryptionPolicy {
         return PERMITTED;
     }
 
+    /** Another server can encrypt a room, whatever the setting of this one. */
+    public void checkMessage(String type) {
+        if (type.equals(KeyCitations.ENCRYPTED_TYPE)) {
+            requireEnabled();
+        }
+    }
+
+    /** Only an invitee is told that {@code room} is encrypted. The authorization rules refuse everybody else. */
+    public void checkJoin(Room room, String userId) {
+        RoomState state = room.getCurrentState();
+        if (EncryptedRooms.isEncrypted(state) && state.getMembership(userId) == Membership.INVITE) {
+            requireEnabled();
+        }
+    }
+
+    private void requireEnabled() {
+        if (maxMemberCount == 0) {
+            throw MatrixException.createForbiddenError(
+                    "client.max_encrypted_members is 0, so this server's users cannot use encrypted rooms");
+        }
+    }
+
     private CompletableFuture<Void> checkMembers(long memberCount, Collection<String> newMembers) {
         if (memberCount > maxMemberCount) {
             throw MatrixException.createForbiddenError("the encrypted room would have " + memberCount

@@ -50,6 +50,7 @@ public final class Aliases {
     private final ServiceAliases serviceAliases;
     private final ReplicatedTable aliases;
     private final ReplicatedTable aliasesByRoom;
+    private final UpgradeLinks links;
     private final KnownAliases knownAliases;
 
     public Aliases(
@@ -64,7 +65,8 @@ public final class Aliases {
         this.queries = queries;
         aliases = new ReplicatedTable(context, Table.ALIASES);
         aliasesByRoom = new ReplicatedTable(context, Table.ROOM_ALIASES);
-        knownAliases = new KnownAliases(context, new UpgradeLinks(context, views));
+        links = new UpgradeLinks(context, views);
+        knownAliases = new KnownAliases(context, links);
         queries.addHandler(QUERY_TYPE, query -> answerQuery(requireAlias(query.getString("alias"))));
     }
 
@@ -81,7 +83,7 @@ public final class Aliases {
                     : getAlias(request);
         });
         routes.addWriteRoute("PUT", "/directory/room/{alias}", this::createAlias);
-        routes.addWriteRoute("DELETE", "/directory/room/{alias}", this::deleteAlias);
+        routes.addAsyncWriteRoute("DELETE", "/directory/room/{alias}", this::deleteAlias);
         routes.addRoute("GET", "/rooms/{roomId}/aliases", (request, session) -> {
             Room room = rooms.getReadableRoom(RoomAccess.parseRoomId(request), session.userId());
             List<ObjectNode> rows = aliasesByRoom.listOrRetry(room.getId().toString());
@@ -110,8 +112,7 @@ public final class Aliases {
                     return resolved;
                 })
                 .exceptionallyCompose(failure -> {
-                    if (failure.getCause() instanceof MatrixException error
-                            && error.getErrorCode().equals("M_NOT_FOUND")) {
+                    if (isNotFound(failure)) {
                         knownAliases.recordAnswer(alias, null);
                     } else if (fallback.isPresent()) {
                         return fallback.get();
@@ -161,12 +162,40 @@ public final class Aliases {
         return movedAliases;
     }
 
-    /** Checks the aliases that {@code content} adds. A remote alias is not resolved, so that a split refuses nothing. */
+    /** Checks the form of the aliases that {@code content} adds, and the rooms of the local ones. */
     void validateCanonicalAlias(Room room, JsonFields content) {
         validateAddedAliases(
                 RoomAccess.getStateContent(room, CANONICAL_ALIAS_TYPE, ""),
                 content,
                 alias -> pointsToRoom(aliases.findOrRetry(alias), room.getId()));
+    }
+
+    /** Fails if the server of an added alias answers that it is not the room's. No answer refuses nothing, so neither does a split. */
+    CompletableFuture<Void> checkRemoteAliases(Room room, String userId, JsonFields content) {
+        if (!canManageAddresses(room, userId)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.allOf(
+                listAddedAliases(RoomAccess.getStateContent(room, CANONICAL_ALIAS_TYPE, ""), content).stream()
+                        .filter(alias ->
+                                !isLocal(requireAlias(alias)) && !queries.isUnreachable(Identifiers.getServerName(alias)))
+                        .limit(MAX_ALIASES_PER_ROOM)
+                        .map(alias -> queryAlias(alias).handle((resolved, failure) -> {
+                            if (failure == null ? !resolved.roomId().equals(room.getId()) : isNotFound(failure)) {
+                                throw createBadAliasError(alias);
+                            }
+                            return alias;
+                        }))
+                        .toArray(CompletableFuture[]::new));
+    }
+
+    private static boolean isNotFound(Throwable failure) {
+        return failure.getCause() instanceof MatrixException error
+                && error.getErrorCode().equals("M_NOT_FOUND");
+    }
+
+    private static MatrixException createBadAliasError(String alias) {
+        return new MatrixException(400, "M_BAD_ALIAS", "alias " + alias + " does not point to this room");
     }
 
     /** Like {@link #validateCanonicalAlias}, for a room that will be created with {@code newAlias}. */
@@ -175,16 +204,20 @@ public final class Aliases {
     }
 
     private void validateAddedAliases(ObjectNode current, JsonFields content, Predicate<String> pointsToRoom) {
+        for (String alias : listAddedAliases(current, content)) {
+            if (isLocal(requireAlias(alias)) && !pointsToRoom.test(alias)) {
+                throw createBadAliasError(alias);
+            }
+        }
+    }
+
+    private static Set<String> listAddedAliases(ObjectNode current, JsonFields content) {
         Set<String> added = new LinkedHashSet<>(content.getStrings("alt_aliases"));
         added.add(content.getString("alias", ""));
         added.remove("");
         added.remove(current.path("alias").stringValue(""));
         current.path("alt_aliases").forEach(alias -> added.remove(alias.stringValue("")));
-        for (String alias : added) {
-            if (isLocal(requireAlias(alias)) && !pointsToRoom.test(alias)) {
-                throw new MatrixException(400, "M_BAD_ALIAS", "alias " + alias + " does not point to this room");
-            }
-        }
+        return added;
     }
 
     /** Returns whether the user may manage the room's addresses: its aliases and its entry in the directory. */
@@ -220,15 +253,50 @@ public final class Aliases {
         return Response.EMPTY_OBJECT;
     }
 
-    private Response deleteAlias(Request request, Session session) {
+    /** A moderator's deletion also removes the alias from the room's state, which would advertise whoever takes it next. */
+    private CompletableFuture<Response> deleteAlias(Request request, Session session) {
         String alias = request.getPathParameter("alias");
+        Room room = context.rooms().findRoom(getDeletableRoomId(session, alias));
+        if (room == null || !KnownAliases.claimsAlias(room, alias) || !canManageAddresses(room, session.userId())) {
+            return CompletableFuture.completedFuture(deleteEntry(session, alias));
+        }
+        return rooms.prepareRoom(room.getId()).thenApply(prepared -> {
+            if (getDeletableRoomId(session, alias).equals(prepared.getId())) {
+                unlistAlias(prepared, session.userId(), alias);
+            }
+            return deleteEntry(session, alias);
+        });
+    }
+
+    private void unlistAlias(Room room, String userId, String alias) {
+        StateEvent current = room.getCurrentState().get(CANONICAL_ALIAS_TYPE, "");
+        if (current == null || !KnownAliases.claimsAlias(room, alias)) {
+            return;
+        }
+        ObjectNode content = links.readContent(room, current);
+        content.remove(CopyMark.PROPERTY);
+        if (content.path("alias").stringValue("").equals(alias)) {
+            content.remove("alias");
+        }
+        if (content.get("alt_aliases") instanceof ArrayNode alternatives) {
+            alternatives.removeIf(value -> value.stringValue("").equals(alias));
+        }
+        rooms.authorEvent(room, userId, CANONICAL_ALIAS_TYPE, "", content);
+    }
+
+    /** Returns the room of {@code alias}. Throws {@link MatrixException} unless {@code session} may delete the alias. */
+    private RoomId getDeletableRoomId(Session session, String alias) {
         ObjectNode entry = getEntry(alias);
         requireNamespace(session, alias);
         if (!hasCreatorRight(session, alias, entry) && !canManageAddresses(getRoom(entry), session.userId())) {
             throw MatrixException.createForbiddenError(
                     "only a moderator of the room can delete an alias, or its creator unless the room has removed them or lists the alias");
         }
-        RoomId roomId = RoomId.parse(entry.get("room_id").stringValue());
+        return RoomId.parse(entry.get("room_id").stringValue());
+    }
+
+    private Response deleteEntry(Session session, String alias) {
+        RoomId roomId = getDeletableRoomId(session, alias);
         changeAlias(roomId, alias, () -> {
             aliases.delete(alias);
             aliasesByRoom.delete(roomId.toString(), alias);

@@ -142,6 +142,8 @@ public final class CreateRoomEndpoint {
                     requireNonNull(event.stateKey()), Contents.parseContent(event), federated, version);
         } else if (event.type().equals(Aliases.CANONICAL_ALIAS_TYPE)) {
             aliases.validateInitialAliases(new JsonFields(Contents.parseContent(event)), alias);
+        } else if (event.type().equals(EventTypes.JOIN_RULES)) {
+            SendEndpoints.requireImplementedJoinRule(Contents.parseContent(event));
         }
     }
 }

@@ -120,7 +120,10 @@ public final class MembershipEndpoints {
                 ? aliases.resolveAlias(target)
                         .thenCompose(resolved -> memberships.prepareJoin(resolved.roomId(), userId, resolved.servers()))
                 : memberships.prepareJoin(parseRoomId(target), userId, List.of());
-        return history.thenAccept(room -> memberships.joinForOperator(room, userId, allowsRejoin));
+        return history.thenAccept(room -> {
+ memberships.encryptionPolicy.checkJoin(room, userId);
+ memberships.joinForOperator(room, userId, allowsRejoin);
+});
     }
 
     private static RoomId parseRoomId(String target) {
@@ -163,6 +166,7 @@ public final class MembershipEndpoints {
                 .prepareJoin(roomId, session.userId(), candidateServers)
                 .thenAccept(room -> {
                     routes.requireValidToken(session.tokenHash());
+                    memberships.encryptionPolicy.checkJoin(room, session.userId());
                     memberships.joinRoom(room, session.userId(), parseReason(request));
                 });
         memberships.pendingJoins.addJoin(session.userId(), request.getPathParameter("roomId"), roomId, outcome);

@@ -1,5 +1,9 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.state.StateEvent;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -33,6 +37,9 @@ public final class SendEndpoints {
     private static final String UNLESS_ENCRYPTED_PARAMETER = "org.dunmore.weft.unless_encrypted";
 
     private static final String TRANSACTION_ID_PROPERTY = "org.dunmore.weft.transaction_id";
+
+    private static final Set<String> MODERATION_TYPES =
+            Set.of(EventTypes.MEMBER, EventTypes.POWER_LEVELS, EventTypes.JOIN_RULES, EventTypes.SEAL);
 
     private final SessionRouter routes;
     private final RoomAccess rooms;
@@ -102,6 +109,7 @@ public final class SendEndpoints {
                 if (request.getQueryBoolean(UNLESS_ENCRYPTED_PARAMETER)) {
                     requireUnencryptedRoom(rooms.getJoinedRoom(room.getId(), session.userId()));
                 }
+                memberships.encryptionPolicy.checkMessage(type);
                 JsonFields content = contentParser.get();
                 if (type.equals(EventTypes.REDACTION)) {
                     requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
@@ -165,6 +173,9 @@ public final class SendEndpoints {
                                 type,
                                 stateKey,
                                 () -> JsonFields.parseBody(request).object())
+                        .thenCompose(_ -> type.equals(Aliases.CANONICAL_ALIAS_TYPE)
+                                ? aliases.checkRemoteAliases(room, sender, JsonFields.parseBody(request))
+                                : CompletableFuture.<Void>completedFuture(null))
                         .thenApply(_ -> room))
                 .thenApply(room -> {
                     routes.requireValidToken(session.tokenHash());
@@ -183,6 +194,14 @@ public final class SendEndpoints {
                         }
                     } else if (type.equals(Aliases.CANONICAL_ALIAS_TYPE)) {
                         aliases.validateCanonicalAlias(room, content);
+                    } else if (type.equals(EventTypes.JOIN_RULES)) {
+                        requireImplementedJoinRule(content.object());
+                    } else if (isOwnJoin) {
+                        memberships.encryptionPolicy.checkJoin(room, sender);
+                    }
+                    StoredEvent repeated = findRepeatedEvent(room, sender, type, stateKey, content.object());
+                    if (repeated != null) {
+                        return createResponse(repeated);
                     }
                     StoredEvent event = type.equals(EventTypes.MEMBER)
                             ? memberships.authorMemberEvent(room, sender, stateKey, content.object())
@@ -192,6 +211,34 @@ public final class SendEndpoints {
                     }
                     return createResponse(event);
                 });
+    }
+
+    /**
+     * Returns the room's last state event if it equals the requested one. Moderation is always written again, because its
+     * effect depends on the messages that precede it.
+     */
+    private @Nullable StoredEvent findRepeatedEvent(
+            Room room, String sender, String type, String stateKey, ObjectNode content) {
+        StateEvent current = room.getCurrentState().get(type, stateKey);
+        if (current == null || MODERATION_TYPES.contains(type) || !RoomAccess.isJoined(room, sender)) {
+            return null;
+        }
+        StoredEvent event = room.getEvent(current.getPosition());
+        return event.getFrontierAfter() == room.getCurrentFrontier()
+                        && event.getSender().equals(sender)
+                        && views.apply(room).isShownInFull(event.getPosition())
+                        && Contents.parseContent(event.getBody()).equals(content)
+                ? event
+                : null;
+    }
+
+    /** The authorization rules treat these two like {@code invite} and {@code knock}, so the members of a space could not join. */
+    static void requireImplementedJoinRule(ObjectNode content) {
+        String joinRule = content.path("join_rule").stringValue("");
+        if (joinRule.equals("restricted") || joinRule.equals("knock_restricted")) {
+            throw MatrixException.createForbiddenError("servers do not admit the members of a space by the join rule "
+                    + joinRule + "; use the join rule invite, and invite them");
+        }
     }
 
     /**

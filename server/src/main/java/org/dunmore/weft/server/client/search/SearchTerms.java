@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.search;
 
+import java.util.regex.MatchResult;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -24,6 +25,8 @@ public final class SearchTerms {
     /** Punctuation that belongs to a sentence: any at a word's ends but a sigil or a unit, and a comma outside a number. */
     private static final Pattern SENTENCE_PUNCTUATION = Pattern.compile(
             "(?U)^[\\p{P}&&[^@#]]+|[\\p{P}&&[^%#]]+$|[;!?()<>`—]|(?<=\\p{L})/(?=\\p{L})|(?<!\\d),|,(?!\\d)");
+
+    private static final Pattern NAME_WORD = Pattern.compile("[\\p{L}\\p{M}\\p{N}]+");
 
     private final List<String> words;
     private final List<String> foldedWords;
@@ -64,6 +67,22 @@ public final class SearchTerms {
     /** A query without words matches nothing. */
     public boolean matchesText(String text) {
         return !words.isEmpty() && foldedWords.stream().allMatch(TextFolding.foldText(text)::contains);
+    }
+
+    /** Returns 0 if {@code name} consists of exactly these words, 1 if each is one of its words, 2 if each starts one, or else 3. */
+    int rankName(String name) {
+        List<String> nameWords = splitName(TextFolding.foldText(name));
+        List<String> queryWords = splitName(String.join(" ", foldedWords));
+        if (nameWords.containsAll(queryWords)) {
+            return nameWords.size() == queryWords.size() ? 0 : 1;
+        }
+        return queryWords.stream().allMatch(word -> nameWords.stream().anyMatch(other -> other.startsWith(word)))
+                ? 2
+                : 3;
+    }
+
+    private static List<String> splitName(String name) {
+        return NAME_WORD.matcher(name).results().map(MatchResult::group).toList();
     }
 
     /** Returns false only if no string in these bytes of UTF-8 JSON matches. It takes one pass. */

@@ -1,8 +1,11 @@
 package org.dunmore.weft.server.client.search;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.TreeSet;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -32,6 +35,8 @@ public final class UserSearch {
     /** Other servers' member events can hold a name of any length. */
     private static final int MAX_NAME_LENGTH = 256;
 
+    private static final int MAX_AVATAR_URL_LENGTH = 512;
+
     private final ServerContext context;
     private final Accounts accounts;
     private final Profiles profiles;
@@ -53,6 +58,9 @@ public final class UserSearch {
         });
     }
 
+    /** A lower {@code rank} is a better match. */
+    private record Result(int rank, String userId, ObjectNode json) {}
+
     private final class Scan {
         final CompletableFuture<Response> response = new CompletableFuture<>();
         private final SearchTerms terms;
@@ -60,7 +68,9 @@ public final class UserSearch {
         private final String searcherId;
         private final Executor executor;
         private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
-        private final TreeMap<String, ObjectNode> resultsByUserId = new TreeMap<>();
+        private final Map<String, Result> resultsByUserId = new HashMap<>();
+        private final TreeSet<Result> results =
+                new TreeSet<>(Comparator.comparingInt(Result::rank).thenComparing(Result::userId));
         private boolean limited;
 
         Scan(JsonFields body, String searcherId, Executor executor) {
@@ -72,7 +82,7 @@ public final class UserSearch {
             context.rooms().getRooms().forEach(room -> steps.add(() -> examineRoom(room)));
             UserDirectory directory = context.gateway().getUserDirectory();
             IntStream.range(0, directory.countParts())
-                    .forEach(index -> steps.add(() -> directory.visitPart(index, this::examineName)));
+                    .forEach(index -> steps.add(() -> directory.visitPart(index, (userId, name) -> examineUser(userId, name, ""))));
         }
 
         void runSlice() {
@@ -85,7 +95,7 @@ public final class UserSearch {
                         return;
                     }
                 }
-                response.complete(Response.fromJson(Map.of("results", resultsByUserId.values(), "limited", limited)));
+                response.complete(Response.fromJson(Map.of("results", results.stream().map(Result::json).toList(), "limited", limited)));
             } catch (RuntimeException e) {
                 response.completeExceptionally(e);
             }
@@ -111,11 +121,10 @@ public final class UserSearch {
             }
         }
 
-        /** A user can have another name in each room. The result has the first name that matches. */
+        /** A user can have another name in each room. The result has the first of the best matches. */
         private void examineMember(Room room, StateEvent member) {
             String userId = member.getStateKey();
-            if (resultsByUserId.containsKey(userId)
-                    || (Identifiers.isUserOfServer(userId, context.serverName()) && !accounts.canBeMember(userId))) {
+            if (Identifiers.isUserOfServer(userId, context.serverName()) && !accounts.canBeMember(userId)) {
                 return;
             }
             examineProfile(
@@ -127,18 +136,38 @@ public final class UserSearch {
         }
 
         private void examineProfile(String userId, ObjectNode profile) {
-            examineName(userId, profile.path("displayname").stringValue(""));
+            examineUser(userId, profile.path("displayname").stringValue(""), profile.path("avatar_url").stringValue(""));
         }
 
-        private void examineName(String userId, String name) {
+        private void examineUser(String userId, String name, String avatarUrl) {
             boolean hasName = !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
-            if (terms.matchesText(hasName ? userId + " " + name : userId)) {
-                ObjectNode result = JsonFields.createObject().put("user_id", userId);
-                resultsByUserId.putIfAbsent(userId, hasName ? result.put("display_name", name) : result);
-                if (resultsByUserId.size() > limit) {
-                    resultsByUserId.pollLastEntry();
-                    limited = true;
-                }
+            if (!terms.matchesText(hasName ? userId + " " + name : userId)) {
+                return;
+            }
+            int rank = Stream.of(hasName ? name : userId, userId, userId.substring(0, userId.indexOf(':')))
+                    .mapToInt(terms::rankName)
+                    .min()
+                    .orElseThrow();
+            Result earlier = resultsByUserId.get(userId);
+            if (earlier != null && earlier.rank <= rank) {
+                return;
+            }
+            if (earlier != null) {
+                results.remove(earlier);
+            }
+            ObjectNode json = JsonFields.createObject().put("user_id", userId);
+            if (hasName) {
+                json.put("display_name", name);
+            }
+            if (avatarUrl.startsWith("mxc://") && avatarUrl.length() <= MAX_AVATAR_URL_LENGTH) {
+                json.put("avatar_url", avatarUrl);
+            }
+            Result result = new Result(rank, userId, json);
+            results.add(result);
+            resultsByUserId.put(userId, result);
+            if (results.size() > limit) {
+                resultsByUserId.remove(results.removeLast().userId);
+                limited = true;
             }
         }
     }
