@@ -40,6 +40,6 @@ public record ServerSetup(
                 PemFiles.readIdentity(config, trustRoot),
                 config.admin().readToken(),
                 https == null ? null : https.createContext(),
- https == null ? null : https.getExpiryMillis());
+                https == null ? null : https.getExpiryMillis());
     }
 }

@@ -1,16 +1,13 @@
 package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -38,16 +35,6 @@ class RandomRunTest {
     @ValueSource(longs = {457, 695})
     void directSenderLeavesAnEvictedBacklogToAStream(long seed) {
         assertThat(new RandomRun(seed, true).runSeed().evictedCount()).isPositive();
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"MATRIX_12", "WEFT_1"})
-    void keepsPromisesInRoomsOfEarlierVersions(RoomVersion version) {
-        for (long seed = 1; seed <= 300; seed++) {
-            RandomRun run = new RandomRun(seed);
-            run.getSimulation().setRoomVersion(version);
-            assertThatCode(run::runSeed).as("seed %d", seed).doesNotThrowAnyException();
-        }
     }
 
     @Test

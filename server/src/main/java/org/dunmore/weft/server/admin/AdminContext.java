@@ -1,9 +1,9 @@
 package org.dunmore.weft.server.admin;
 
-import org.dunmore.weft.federation.peer.PeerStatus;
 import java.util.List;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.erasure.Eraser;
+import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.ServerSetup;
 import org.dunmore.weft.server.client.ClientApi;

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.admin;
 
-import java.util.Set;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
@@ -84,7 +84,8 @@ final class Metrics {
                 "Servers that are out of contact, directly and through others",
                 peers.stream()
                         .map(PeerStatus::name)
-                        .filter(name -> sample.unreachableSince().containsKey(name) || reportedUnreachable.contains(name))
+                        .filter(name ->
+                                sample.unreachableSince().containsKey(name) || reportedUnreachable.contains(name))
                         .count());
         addGauge(
                 "peers_throttled",

@@ -1,8 +1,5 @@
 package org.dunmore.weft.server.cli;
 
-import org.dunmore.weft.federation.wire.Release;
-import org.dunmore.weft.server.admin.ServerStatus;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -11,11 +8,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.federation.wire.Release;
+import org.dunmore.weft.server.admin.ServerStatus;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.PartialOutput;
 import org.dunmore.weft.server.config.PemFiles;
@@ -161,8 +161,7 @@ abstract class DataCommand implements Callable<Integer> {
                 String content = verifyDirectory(staging, new MediaDirectory(staging), config);
                 List<MediaId> lostIds = listLostUploads(config, staging);
                 output.publishDirectory();
-                return "Saved " + content + " in " + target
-                        + describeMissingUploads(lostIds);
+                return "Saved " + content + " in " + target + describeMissingUploads(lostIds);
             }
         }
 

@@ -169,7 +169,8 @@ final class DoctorCommand implements Callable<Integer> {
     /** A server reads the certificate only at its start. One of release 0.4.0 or earlier does not report it. */
     private void checkServedHttps(ServerStatus status, @Nullable Long fileExpiryMillis) {
         Long servedExpiryMillis = status.httpsExpiryMs();
-        if (Release.CURRENT.toString().equals(status.release()) && !Objects.equals(servedExpiryMillis, fileExpiryMillis)) {
+        if (Release.CURRENT.toString().equals(status.release())
+                && !Objects.equals(servedExpiryMillis, fileExpiryMillis)) {
             printFinding(
                     Level.WARNING,
                     "clients",

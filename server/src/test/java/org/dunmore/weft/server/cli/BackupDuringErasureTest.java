@@ -14,7 +14,6 @@ import java.util.Map;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.Test;
-import org.opentest4j.AssertionFailedError;
 import tools.jackson.databind.JsonNode;
 
 class BackupDuringErasureTest extends FederationFixture {

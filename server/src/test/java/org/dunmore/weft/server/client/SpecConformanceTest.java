@@ -84,7 +84,8 @@ class SpecConformanceTest {
         String secondId = amal.put(path, "{'topic':'water'}").getString("event_id");
         bo.joinRoom(roomId).assertOk();
 
-        assertThat(List.of(firstId, secondId, amal.put(path, "{'topic':'water'}").getString("event_id")))
+        assertThat(List.of(
+                        firstId, secondId, amal.put(path, "{'topic':'water'}").getString("event_id")))
                 .doesNotHaveDuplicates();
     }
 

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.common;
 
-import org.dunmore.weft.core.codec.Utf8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.codec.Utf8;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -32,10 +32,9 @@ public record JsonFields(ObjectNode object) {
             throw new MatrixException(400, "M_NOT_JSON", "the request body is not valid UTF-8");
         }
         if (isJson(request.getBody())) {
-            throw MatrixException.createBadJsonError(
-                    "the request body must be a JSON object without duplicate"
-                            + " names, unpaired surrogates or oversized numbers, and at most " + Json.MAX_DEPTH
-                            + " levels deep");
+            throw MatrixException.createBadJsonError("the request body must be a JSON object without duplicate"
+                    + " names, unpaired surrogates or oversized numbers, and at most " + Json.MAX_DEPTH
+                    + " levels deep");
         }
         throw new MatrixException(400, "M_NOT_JSON", "the request body is not JSON");
     }

@@ -177,8 +177,8 @@ public final class Aliases {
         }
         return CompletableFuture.allOf(
                 listAddedAliases(RoomAccess.getStateContent(room, CANONICAL_ALIAS_TYPE, ""), content).stream()
-                        .filter(alias ->
-                                !isLocal(requireAlias(alias)) && !queries.isUnreachable(Identifiers.getServerName(alias)))
+                        .filter(alias -> !isLocal(requireAlias(alias))
+                                && !queries.isUnreachable(Identifiers.getServerName(alias)))
                         .limit(MAX_ALIASES_PER_ROOM)
                         .map(alias -> queryAlias(alias).handle((resolved, failure) -> {
                             if (failure == null ? !resolved.roomId().equals(room.getId()) : isNotFound(failure)) {

@@ -121,9 +121,9 @@ public final class MembershipEndpoints {
                         .thenCompose(resolved -> memberships.prepareJoin(resolved.roomId(), userId, resolved.servers()))
                 : memberships.prepareJoin(parseRoomId(target), userId, List.of());
         return history.thenAccept(room -> {
- memberships.encryptionPolicy.checkJoin(room, userId);
- memberships.joinForOperator(room, userId, allowsRejoin);
-});
+            memberships.encryptionPolicy.checkJoin(room, userId);
+            memberships.joinForOperator(room, userId, allowsRejoin);
+        });
     }
 
     private static RoomId parseRoomId(String target) {

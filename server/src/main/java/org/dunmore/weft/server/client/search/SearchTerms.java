@@ -1,7 +1,7 @@
 package org.dunmore.weft.server.client.search;
 
-import java.util.regex.MatchResult;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -1,15 +1,15 @@
 package org.dunmore.weft.server.client.search;
 
-import java.util.stream.Stream;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.TreeSet;
-import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -82,7 +82,8 @@ public final class UserSearch {
             context.rooms().getRooms().forEach(room -> steps.add(() -> examineRoom(room)));
             UserDirectory directory = context.gateway().getUserDirectory();
             IntStream.range(0, directory.countParts())
-                    .forEach(index -> steps.add(() -> directory.visitPart(index, (userId, name) -> examineUser(userId, name, ""))));
+                    .forEach(index -> steps.add(
+                            () -> directory.visitPart(index, (userId, name) -> examineUser(userId, name, ""))));
         }
 
         void runSlice() {
@@ -95,7 +96,8 @@ public final class UserSearch {
                         return;
                     }
                 }
-                response.complete(Response.fromJson(Map.of("results", results.stream().map(Result::json).toList(), "limited", limited)));
+                response.complete(Response.fromJson(
+                        Map.of("results", results.stream().map(Result::json).toList(), "limited", limited)));
             } catch (RuntimeException e) {
                 response.completeExceptionally(e);
             }
@@ -136,7 +138,10 @@ public final class UserSearch {
         }
 
         private void examineProfile(String userId, ObjectNode profile) {
-            examineUser(userId, profile.path("displayname").stringValue(""), profile.path("avatar_url").stringValue(""));
+            examineUser(
+                    userId,
+                    profile.path("displayname").stringValue(""),
+                    profile.path("avatar_url").stringValue(""));
         }
 
         private void examineUser(String userId, String name, String avatarUrl) {
