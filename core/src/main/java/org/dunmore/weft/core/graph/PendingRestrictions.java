@@ -233,7 +233,8 @@ public final class PendingRestrictions {
         return position >= 0 && !room.getEvent(position).getSender().equals(body.sender());
     }
 
-    private static @Nullable EventId findRedactedId(EventBody body) {
+    /** Returns null unless {@code body} is a well-formed redaction. */
+    public static @Nullable EventId findRedactedId(EventBody body) {
         if (body.isState() || !body.type().equals(EventTypes.REDACTION)) {
             return null;
         }

@@ -3,6 +3,7 @@ package org.dunmore.weft.core.graph;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -63,6 +64,10 @@ public final class RoomRegistry {
     private ToIntBiFunction<Room, String> endedPositionFinder = (_, _) -> -1;
     private ObjIntConsumer<Room> importedProofListener = (_, _) -> {};
     private BiConsumer<Room, StoredEvent> mediaUriListener = (_, _) -> {};
+    private BiConsumer<Room, String> lostJoinAuthor = (room, userId) -> authorEvent(
+            room,
+            new EventBody(
+                    userId, EventTypes.MEMBER, userId, "{\"membership\":\"join\"}".getBytes(StandardCharsets.UTF_8)));
     private int nextRoomNumber;
     private boolean appendingOwnEvent;
 
@@ -223,6 +228,16 @@ public final class RoomRegistry {
     /** Sets the callback for the position of each new event that arrived erased, with a proof. */
     public void setImportedProofListener(ObjIntConsumer<Room> listener) {
         importedProofListener = listener;
+    }
+
+    /** Sets the implementation of {@link #authorLostJoin}, which may decline to write. */
+    public void setLostJoinAuthor(BiConsumer<Room, String> author) {
+        lostJoinAuthor = author;
+    }
+
+    /** Writes a join of the local user {@code userId} in place of a destroyed one. May throw {@link UnauthorizedException}. */
+    public void authorLostJoin(Room room, String userId) {
+        lostJoinAuthor.accept(room, userId);
     }
 
     /** Sets the implementation of {@link Room#findLastEndedPosition}. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param event cites {@link EventId#ZERO} in place of each parent whose row was unreadable
  * @param certificate that of the origin if the event starts its chain, and otherwise empty
  * @param replacedId the latest earlier event of that log with the same type and state key, or {@link EventId#ZERO}
- * @param isAccepted the event's verdict in that log
+ * @param isAccepted the event's verdict in that log, or false for an abandoned event that a merge would have canceled
  * @param stub null unless an archive holds the content and the signature, so that {@code event} does not match its ID
  * @param isAbandoned whether no server has returned an ancestor, and no copy could be sent. {@code replacedId} is then the last
  *     event with the same type and state key that the room had at that time
@@ -101,8 +101,8 @@ public record SalvagedEvent(
         return new SalvagedEvent(replacement, signature, certificate, replacedId, isAccepted, stub, isAbandoned);
     }
 
-    public SalvagedEvent markAbandoned(EventId lastIdOfKey) {
-        return new SalvagedEvent(event, signature, certificate, lastIdOfKey, isAccepted, stub, true);
+    public SalvagedEvent markAbandoned(EventId lastIdOfKey, boolean isCanceled) {
+        return new SalvagedEvent(event, signature, certificate, lastIdOfKey, isAccepted && !isCanceled, stub, true);
     }
 
     /** Returns this event with the content and the signature of {@code entry}. An erased event stays erased. */

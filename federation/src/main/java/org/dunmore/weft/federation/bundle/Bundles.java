@@ -64,7 +64,7 @@ public final class Bundles {
         erasureReceipts = new ErasureReceipts(context.store());
         holdings = new KnownHoldings(context.store());
         context.rooms().addDeletionListener(holdings::removeRoom);
-        unjoinedRooms = new UnjoinedRooms(context, invites, recovery, holdings);
+        unjoinedRooms = new UnjoinedRooms(context, replicator, invites, recovery, holdings);
         stagedRooms = new StagedRooms(context, replicator, holdings, inviteBundles);
         invites.addListener(_ -> stagedRooms.scheduleSweep());
         receipts = new InviteReceipts(context.store(), inviteBundles);

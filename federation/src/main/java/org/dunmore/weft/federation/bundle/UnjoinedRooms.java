@@ -10,17 +10,20 @@ import java.util.function.Supplier;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomTombstone;
 import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.gateway.OwnEventDelivery;
 import org.dunmore.weft.federation.invite.Invites;
+import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
-/** Deletes each copy of a room that has no event of this server, unless a join may still use it (docs/spec/invites.md). */
+/** Deletes each copy of a room that has no event of this server, or that has returned after its deletion, unless a join may still use it (docs/spec/invites.md). */
 public final class UnjoinedRooms {
     /** How long a repeated join or a later bundle can resume an interrupted transfer. */
     public static final long RESUME_TIMEOUT_MILLIS = 6 * 3_600_000;
@@ -45,21 +48,34 @@ public final class UnjoinedRooms {
     }
 
     private final NodeContext context;
+    private final Replicator replicator;
     private final Invites invites;
     private final RoomRecovery recovery;
     private final KnownHoldings holdings;
     private final Alarm alarm;
     private final Map<RoomId, Retention> retentions = new LinkedHashMap<>();
 
-    UnjoinedRooms(NodeContext context, Invites invites, RoomRecovery recovery, KnownHoldings holdings) {
+    UnjoinedRooms(
+            NodeContext context,
+            Replicator replicator,
+            Invites invites,
+            RoomRecovery recovery,
+            KnownHoldings holdings) {
         this.context = context;
+        this.replicator = replicator;
         this.invites = invites;
         this.recovery = recovery;
         this.holdings = holdings;
         alarm = new Alarm(context.scheduler(), this::deleteUnusedRooms);
         context.rooms().getRooms().stream()
-                .filter(room -> !hasOwnEvent(room))
+                .filter(room -> !hasOwnEvent(room) || room.hasTombstone())
                 .forEach(room -> getRetention(room.getId()).restartDeadlineMillis = getNow() + RESUME_TIMEOUT_MILLIS);
+        context.rooms().addAppendListener(room -> {
+            if (room.hasTombstone()) {
+                var _ = getRetention(room.getId());
+                scheduleCheck(CHECK_DELAY_MILLIS);
+            }
+        });
         invites.addListener(_ -> scheduleCheck(CHECK_DELAY_MILLIS));
         scheduleCheck(CHECK_INTERVAL_MILLIS);
     }
@@ -86,7 +102,7 @@ public final class UnjoinedRooms {
     void recordImport(RoomId roomId, boolean isComplete) {
         getRetention(roomId).importDeadlineMillis = getNow() + (isComplete ? 0 : RESUME_TIMEOUT_MILLIS);
         Room room = context.rooms().findRoom(roomId);
-        scheduleCheck(isComplete && room != null && !hasOwnEvent(room) ? 0 : CHECK_INTERVAL_MILLIS);
+        scheduleCheck(isComplete && room != null && isUnjoined(room) ? 0 : CHECK_INTERVAL_MILLIS);
     }
 
     private static long getRetentionMillis(@Nullable Throwable failure) {
@@ -114,10 +130,11 @@ public final class UnjoinedRooms {
                 continue;
             }
             Room room = context.rooms().findRoom(roomId);
-            if (room == null || hasOwnEvent(room)) {
+            if (room == null || !isUnjoined(room)) {
                 retentions.remove(roomId);
             } else if (!mayResumeTransfer(room, retention, invitedRoomIds)
                     && !mayLackOwnEvents(room)
+                    && !(room.hasTombstone() && replicator.openReplica(roomId).hasPendingEvents())
                     && !hasOfflineInvite(room)) {
                 retentions.remove(roomId);
                 context.rooms().deleteRoom(room);
@@ -141,7 +158,8 @@ public final class UnjoinedRooms {
 
     /** After a data loss, this server's events can follow a partial copy. */
     private boolean mayLackOwnEvents(Room room) {
-        return !recovery.isReady(room.getId())
+        return !recovery.isServing(room.getId())
+                || !room.getRestrictions().isEmpty()
                 || recovery.isIncomplete(room.getId())
                 || (recovery.mayLackEvents(room.getId()) && !holdings.holdsAllStoredHeads(room));
     }
@@ -153,6 +171,26 @@ public final class UnjoinedRooms {
                         .map(StateEvent::getStateKey)
                         .anyMatch(userId -> Identifiers.isUserOfServer(userId, context.getServerName())
                                 && !invites.isInviteWithdrawn(userId, room.getId()));
+    }
+
+    private boolean isUnjoined(Room room) {
+        return !hasOwnEvent(room) || (room.hasTombstone() && isObsoleteCopy(room));
+    }
+
+    /**
+     * Returns whether a new copy of a deleted room shows no membership that this server should resume. One from before the
+     * server's removal stays only while it names a member that can complete it on a link.
+     */
+    private boolean isObsoleteCopy(Room room) {
+        String serverName = context.getServerName();
+        if (room.awaitsOwnEvents()) {
+            return holdings.hasStoredHeads(room.getId())
+                    || room.getServers().getJoinedServers().stream().allMatch(serverName::equals);
+        }
+        RoomTombstone tombstone = RoomTombstone.readFrom(context.store(), room.getId());
+        return tombstone != null
+                && !room.getServers().getAdmittingServers().contains(serverName)
+                && tombstone.ownHeadIds().containsAll(OwnEventDelivery.findHeadIds(room, serverName));
     }
 
     private boolean hasOwnEvent(Room room) {

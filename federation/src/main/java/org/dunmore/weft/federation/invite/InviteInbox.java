@@ -102,15 +102,20 @@ final class InviteInbox {
         }
     }
 
-    /** Keeps the invites ended that the deleted copy {@code room} has ended, until their sources report them again. */
+    /** Keeps the invites ended that the deleted copy {@code room} has ended, as this server's own reports. A source that has left never learns of the end. */
     void recordEndedInvites(Room room) {
         table.listSourceNames().stream()
                 .flatMap(name -> table.listReportsOfSource(name, true, InviteRequest.MAX_ENTRIES).stream())
                 .filter(report -> report.getRoomId().equals(room.getId()) && InviteSelector.isEndedByCopy(room, report))
                 .forEach(report -> applyReport(
-                        report.sourceName(),
+                        context.getServerName(),
                         new InviteReport(
-                                report.getInvite(), room.getStateGraph().getCommittedEventCount(), null, 0)));
+                                report.getInvite(),
+                                Math.max(
+                                        report.report().version(),
+                                        room.getStateGraph().getCommittedEventCount()),
+                                null,
+                                0)));
     }
 
     void deleteReport(StoredReport report) {

@@ -163,7 +163,7 @@ final class InviteSelector {
     }
 
     private boolean isFollowed(Room room) {
-        return room.getServers().isJoined(context.getServerName());
+        return room.getServers().isJoined(context.getServerName()) && !room.awaitsOwnEvents();
     }
 
     private static <K> Stream<List<StoredReport>> groupReports(

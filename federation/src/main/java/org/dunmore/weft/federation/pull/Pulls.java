@@ -176,7 +176,7 @@ public final class Pulls {
         PullDelivery delivery = deliveries.get(key);
         if (delivery != null) {
             delivery.isOutdated = true;
-        } else if (createMessage(key) != null) {
+        } else if (!key.target.serverName().equals(context.getServerName()) && createMessage(key) != null) {
             delivery = new PullDelivery(key);
             deliveries.put(key, delivery);
             outbox.addDelivery(delivery, Delivery.Priority.BACKGROUND);

@@ -24,7 +24,7 @@ record LocalRoom(
 
     /** Returns whether this copy is current, because this server is joined, or the room is empty and it left last. */
     boolean isAdmitting() {
-        return rights.getAdmittingServers().contains(getServerName());
+        return rights.getAdmittingServers().contains(getServerName()) && !room.awaitsOwnEvents();
     }
 
     /** Returns whether {@code serverName} gets the history, which the join of its user {@code userId} must cite. */

@@ -373,6 +373,10 @@ final class OutboundStream implements Connection.StreamWorker {
         String serverName = connection.getPeer().getName();
         if (joinDeferred || local.isMember(serverName) || local.rights().mayJoin(serverName, request.joiningUser())) {
             referrals.addAll(local.rights().getAdmittingServers());
+            if (!joinDeferred) {
+                // A referral to itself reports a full disk.
+                referrals.remove(local.getServerName());
+            }
             // A retry gets other names, in case all of these are down.
             Collections.rotate(referrals, local.context().scheduler().drawRandom(referrals.size() + 1));
         }

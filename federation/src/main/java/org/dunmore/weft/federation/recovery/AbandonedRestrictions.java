@@ -57,9 +57,13 @@ final class AbandonedRestrictions {
         }
     }
 
-    /** Adds to {@code restrictions} those that {@code room} has not replaced. */
+    /** Adds to {@code restrictions} those that {@code room} has not replaced. A leave, kick or unban forbids nothing in a public room. */
     void applyTo(PendingRestrictions restrictions, Room room) {
+        boolean isPublic = room.getCurrentState().getJoinRule().equals("public")
+                && !eventsByKey.containsKey(List.of(EventTypes.JOIN_RULES, ""));
         eventsByKey.values().stream()
+                .filter(salvaged -> !isPublic
+                        || PendingRestrictions.parseMembership(salvaged.event().body()) != Membership.LEAVE)
                 .filter(salvaged ->
                         findLastReplacement(room, salvaged.event().body()).equals(salvaged.replacedId()))
                 .forEach(salvaged ->

@@ -35,6 +35,7 @@ public final class EventReissuer {
 
     private final NodeContext context;
     private final Room room;
+    private final CanceledEvents canceledEvents;
     private final PendingRestrictions restrictions;
 
     /** Retention has hidden the events up to this one. Null once it is passed, or if it does not wait. */
@@ -44,11 +45,13 @@ public final class EventReissuer {
     private int abandonedCount;
     private int destroyedCount;
 
-    /** {@code restrictions} are those of all events that wait for the room. */
-    EventReissuer(NodeContext context, Room room, PendingRestrictions restrictions, @Nullable EventId lastExpiredId) {
+    /** {@code restrictingEvents} are all accepted state events and redactions that wait for the room. */
+    EventReissuer(
+            NodeContext context, Room room, List<SalvagedEvent> restrictingEvents, @Nullable EventId lastExpiredId) {
         this.context = context;
         this.room = room;
-        this.restrictions = restrictions;
+        canceledEvents = new CanceledEvents(room, restrictingEvents, context.getServerName());
+        restrictions = canceledEvents.getRestrictions();
         this.lastExpiredId = lastExpiredId;
     }
 
@@ -86,14 +89,17 @@ public final class EventReissuer {
             return null;
         }
         boolean isLocal = Identifiers.isUserOfServer(event.body().sender(), context.getServerName());
-        // A merge may have canceled a waiting redaction, so its message is hidden below and keeps its content.
-        EventBody body = isExpired || (event.body().isState() && restrictions.redactsEvent(event.id()))
-                ? event.body()
-                        .eraseContent(
-                                event.body().erasure() == null
-                                        ? null
-                                        : event.body().erasure().proof())
-                : event.body();
+        boolean isRedactedByAuthor =
+                canceledEvents.isRedactedByAuthor(event.id(), event.body().sender());
+        // No server has confirmed a waiting redaction, so its message is hidden below and keeps its content.
+        EventBody body =
+                isExpired || (event.body().isState() && (isRedactedByAuthor || restrictions.redactsEvent(event.id())))
+                        ? event.body()
+                                .eraseContent(
+                                        event.body().erasure() == null
+                                                ? null
+                                                : event.body().erasure().proof())
+                        : event.body();
         if (body.erasure() != null && body.content().length == 0) {
             if (isLocal && event.body().erasure() != null) {
                 // Its erasure event is dropped too, so this row repeats the erasure if the event returns.
@@ -101,9 +107,18 @@ public final class EventReissuer {
             }
             return null;
         }
-        boolean isHidden =
-                body.erasure() == null && !body.isState() && restrictions.hidesEvent(event.id(), body.sender());
-        StoredEvent copy = isLocal && !isHidden && replacesSameState(salvaged) ? authorCopy(body) : null;
+        boolean isHidden = body.erasure() == null
+                && !body.isState()
+                && (isRedactedByAuthor || restrictions.hidesEvent(event.id(), body.sender()));
+        boolean isCanceled = canceledEvents.containsEvent(event.id());
+        StoredEvent copy = null;
+        if (isLocal && !isHidden && !isCanceled) {
+            if (salvaged.isAccepted()
+                    && !(body.type().equals(EventTypes.MEMBER) && body.sender().equals(body.stateKey()))) {
+                repeatDestroyedJoin(body.sender());
+            }
+            copy = mayReplaceState(salvaged) ? authorCopy(body) : null;
+        }
         if (copy != null) {
             reissuedCount++;
             context.store().put(key, copy.getId().toBytes());
@@ -111,12 +126,24 @@ public final class EventReissuer {
         }
         abandonedCount++;
         SalvagedEvent abandoned = salvaged.replaceEvent(event.replaceBody(body))
-                .markAbandoned(AbandonedRestrictions.findLastReplacement(room, body));
-        StoredEvent leave = salvaged.isAccepted() && replacesSameState(salvaged) ? authorLeave(body) : null;
+                .markAbandoned(AbandonedRestrictions.findLastReplacement(room, body), isCanceled);
+        StoredEvent leave = abandoned.isAccepted() && mayReplaceState(salvaged) ? authorLeave(body) : null;
         if (leave != null) {
             context.store().put(key, leave.getId().toBytes());
         }
         return abandoned;
+    }
+
+    /** Call it for an accepted event of {@code userId}, which proves a join. A leave in the room may be later than that. */
+    private void repeatDestroyedJoin(String userId) {
+        Membership membership = room.getCurrentState().getMembership(userId);
+        if (membership == Membership.NONE || membership == Membership.INVITE) {
+            try {
+                context.rooms().authorLostJoin(room, userId);
+            } catch (UnauthorizedException _) {
+                // The invite is destroyed too, so the user's events are abandoned.
+            }
+        }
     }
 
     /** If {@code body} kicks or bans a local user, ends that membership in the user's own name. */
@@ -149,15 +176,31 @@ public final class EventReissuer {
                 .writeTo(context.store());
     }
 
-    /** The copy must not undo a change that the original did not follow. */
-    private boolean replacesSameState(SalvagedEvent salvaged) {
+    /** The copy must not undo a change that the original did not follow, except that a removal ends any membership. */
+    private boolean mayReplaceState(SalvagedEvent salvaged) {
         EventBody body = salvaged.event().body();
         String stateKey = body.stateKey();
         StateEvent current = stateKey == null ? null : room.getCurrentState().get(body.type(), stateKey);
-        return current == null
+        if (current == null
                 || current.getId()
                         .toString()
-                        .equals(translateId(salvaged.replacedId().toString()));
+                        .equals(translateId(salvaged.replacedId().toString()))) {
+            return true;
+        }
+        Membership membership = PendingRestrictions.parseMembership(body);
+        boolean isOwnLeave = current.getMembership() == Membership.LEAVE
+                && current.getSender().equals(stateKey);
+        boolean isPresent = current.getMembership() != Membership.LEAVE && current.getMembership() != Membership.BAN;
+        return salvaged.isAccepted()
+                && (membership == Membership.BAN
+                        ? isPresent || isOwnLeave
+                        : membership == Membership.LEAVE && isPresent && !replacesBan(salvaged, current));
+    }
+
+    private boolean replacesBan(SalvagedEvent salvaged, StateEvent member) {
+        return room.getStateGraph().listEventsOfKey(EventTypes.MEMBER, member.getStateKey()).stream()
+                .anyMatch(event ->
+                        event.getId().equals(salvaged.replacedId()) && event.getMembership() == Membership.BAN);
     }
 
     private @Nullable StoredEvent authorCopy(EventBody body) {

@@ -190,7 +190,7 @@ public final class SalvageImporter {
             if (isGapFinal(room, progress.pass)) {
                 return createPass(
                         room.getId(),
-                        new EventReissuer(context, room, progress.pass.restrictions, progress.pass.lastExpiredId));
+                        new EventReissuer(context, room, progress.pass.restrictingEvents, progress.pass.lastExpiredId));
             }
         }
         return null;

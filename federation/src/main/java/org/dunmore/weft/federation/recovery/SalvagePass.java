@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PendingRestrictions;
@@ -38,6 +40,9 @@ final class SalvagePass {
 
     /** What the remaining events forbid. */
     final PendingRestrictions restrictions;
+
+    /** The remaining accepted state events and redactions. */
+    final List<SalvagedEvent> restrictingEvents = new ArrayList<>();
 
     /** Whether an event remained while the room lacked its create event, so that {@link #restrictions} is incomplete. */
     boolean lackedRoom;
@@ -190,6 +195,9 @@ final class SalvagePass {
         lackedRoom |= room == null;
         if (salvaged.isAccepted()) {
             restrictions.addEvent(body, room);
+            if (body.isState() || body.type().equals(EventTypes.REDACTION)) {
+                restrictingEvents.add(salvaged);
+            }
         }
         Stream.of(body.sender(), Objects.requireNonNullElse(body.stateKey(), ""))
                 .filter(Identifiers::isUserId)

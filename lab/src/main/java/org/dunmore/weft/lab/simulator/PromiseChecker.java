@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -57,6 +58,8 @@ final class PromiseChecker {
         }
     }
 
+    private record DeletedCopy(EventId removalId, Set<EventId> ownIds) {}
+
     private record ReplicaDigests(SimulatedServer server, byte[] stateDigest, byte[] historyDigest) {}
 
     boolean checksEvents = true;
@@ -67,6 +70,7 @@ final class PromiseChecker {
     private final Set<SimulatedServer> serversWithDiskLoss = new HashSet<>();
     private final Map<String, SimulatedServer> serversByName = new HashMap<>();
     private final Map<SimulatedServer, List<Confirmation>> confirmations = new HashMap<>();
+    private final Map<List<Object>, DeletedCopy> deletedCopies = new HashMap<>();
     private final Map<EventId, KnownEvent> knownEvents = new HashMap<>();
     private final Map<List<EventId>, ReplicaDigests> digestsByTips = new HashMap<>();
 
@@ -104,13 +108,29 @@ final class PromiseChecker {
         });
     }
 
-    /** P1: a server deletes own events only if it has left, and another honest server holds each. */
+    /**
+     * P1: a server deletes own events only if it has left, and another honest server holds each. A copy that shows it as
+     * joined must be from before its removal: it lacks that removal, and has no own event that the deleted copy lacked.
+     */
     private void checkDeletion(SimulatedServer server, Room room) {
-        requirePromise(
-                !room.getServers().isJoined(server.getName()),
-                "P1: %s deleted the joined room %s",
-                server,
-                room.getId());
+        Set<EventId> ownIds = IntStream.range(0, room.getLength())
+                .mapToObj(room::getEvent)
+                .filter(event -> room.getOrigin(event).getCertificate().name().equals(server.getName()))
+                .map(StoredEvent::getId)
+                .collect(Collectors.toSet());
+        List<Object> key = List.of(server, room.getId());
+        int removalPosition = room.getServers().findRemovalPosition(server.getName());
+        if (room.getServers().isJoined(server.getName())) {
+            DeletedCopy earlier = deletedCopies.get(key);
+            requirePromise(
+                    earlier != null && room.findPosition(earlier.removalId) < 0 && earlier.ownIds.containsAll(ownIds),
+                    "P1: %s deleted the joined room %s",
+                    server,
+                    room.getId());
+        } else if (removalPosition >= 0) {
+            deletedCopies.put(
+                    key, new DeletedCopy(room.getEvent(removalPosition).getId(), ownIds));
+        }
         for (int position = 0; position < room.getLength(); position++) {
             StoredEvent event = room.getEvent(position);
             requirePromise(

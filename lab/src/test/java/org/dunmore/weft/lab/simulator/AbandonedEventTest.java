@@ -13,13 +13,12 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1 is rebuilt without a segment that it wrote in a split. Its later events conflict with those of the other side. */
 class AbandonedEventTest {
     private static final int SEGMENT_LENGTH = 256;
 
-    private final Simulation simulation = new Simulation(1, 3);
+    private final Simulation simulation = createSimulation();
     private final Fixture fixture = Fixture.createFixture(simulation, 3);
     private final SimulatedServer server = fixture.getServer(1);
     private final SimulatedUser moderator = fixture.getUser(1);
@@ -27,7 +26,7 @@ class AbandonedEventTest {
     private final EventId earlyId;
 
     AbandonedEventTest() {
-        simulation.disableEventChecks();
+
         simulation.awaitResult(member.joinRoom(fixture.roomId()));
         simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(moderator, 50)));
         earlyId = sendText("early");
@@ -37,25 +36,16 @@ class AbandonedEventTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the server drops the target of every waiting redaction",
-            withExceptions = AssertionError.class)
     void messageWithACanceledRedactionIsSentAgain() {
         fixture.redactEvent(1, sendText("late"));
         fixture.setMembership(0, 1, "ban");
 
         rebuildWithFinalGap();
 
-        Room room = fixture.getRoom(1);
-        assertThat(IntStream.range(0, room.getLength())
-                        .mapToObj(room::getEvent)
-                        .filter(event -> event.getType().equals("org.example.text"))
-                        .map(event -> new String(event.getBody().content(), UTF_8)))
-                .contains("{\"body\":\"late\"}");
+        assertThat(listContents()).contains("{\"body\":\"late\"}");
     }
 
     @Test
-    @ExpectedToFail(value = "every abandoned redaction hides its target", withExceptions = AssertionError.class)
     void canceledRedactionHidesNoEarlierMessage() {
         fixture.redactEvent(1, earlyId);
         fixture.setMembership(0, 1, "ban");
@@ -68,15 +58,10 @@ class AbandonedEventTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an abandoned unban counts as a removal", withExceptions = AssertionError.class)
     void serverOfAnUnbannedMemberGetsEvents() {
         fixture.setMembership(1, 2, "ban");
         fixture.setMembership(1, 2, "leave");
-        SimulatedUser target = fixture.getUser(2);
-        simulation.awaitResult(target.sendEvents(
-                fixture.roomId(),
-                List.of(target.createBody(
-                        EventTypes.MEMBER, target.id(), "{\"membership\":\"join\",\"displayname\":\"Nurse\"}"))));
+        changeDisplayName();
 
         rebuildWithFinalGap();
 
@@ -86,6 +71,63 @@ class AbandonedEventTest {
                                 .excludesServer(room, fixture.getServer(2).getName()))
                 .as("the server of a joined user is excluded")
                 .isFalse();
+    }
+
+    @Test
+    void demotionCancelsRedactionsAndBansButNoRedactionOfAnOwnMessage() {
+        fixture.redactEvent(1, sendText("late"));
+        fixture.redactEvent(1, earlyId);
+        fixture.redactEvent(
+                1,
+                simulation.awaitResult(moderator.sendEvents(
+                        fixture.roomId(),
+                        List.of(moderator.createBody("org.example.text", null, "{\"body\":\"own\"}")))));
+        simulation.awaitResult(moderator.setMembership(fixture.roomId(), member, "ban"));
+        simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(moderator, 0)));
+
+        rebuildWithFinalGap();
+        fixture.restartServer(1, _ -> {});
+        simulation.runFor(60_000);
+
+        Room room = fixture.getRoom(1);
+        assertThat(listContents()).containsExactly("{\"body\":\"early\"}", "{\"body\":\"late\"}");
+        assertThat(server.getProcess().getView(room).isShownInFull(room.findPosition(earlyId)))
+                .isTrue();
+        assertThat(room.getCurrentState().getMembership(member.id())).isEqualTo(Membership.JOIN);
+        assertThat(room.isMemberHidden(member.id())).isFalse();
+    }
+
+    @Test
+    void banIsSentAgainOverAConcurrentChangeOfTheProfile() {
+        fixture.setMembership(1, 2, "ban");
+        changeDisplayName();
+
+        rebuildWithFinalGap();
+
+        assertThat(fixture.getMembership(0, 2)).isEqualTo(Membership.BAN);
+    }
+
+    private static Simulation createSimulation() {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.disableEventChecks();
+        return simulation;
+    }
+
+    private void changeDisplayName() {
+        SimulatedUser target = fixture.getUser(2);
+        simulation.awaitResult(target.sendEvents(
+                fixture.roomId(),
+                List.of(target.createBody(
+                        EventTypes.MEMBER, target.id(), "{\"membership\":\"join\",\"displayname\":\"Nurse\"}"))));
+    }
+
+    private List<String> listContents() {
+        Room room = fixture.getRoom(1);
+        return IntStream.range(0, room.getLength())
+                .mapToObj(room::getEvent)
+                .filter(event -> event.getType().equals("org.example.text"))
+                .map(event -> new String(event.getBody().content(), UTF_8))
+                .toList();
     }
 
     private void rebuildWithFinalGap() {

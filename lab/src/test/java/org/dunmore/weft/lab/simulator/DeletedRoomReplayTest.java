@@ -6,24 +6,28 @@ import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Outdated data of other servers returns nothing of a room that server 1 has deleted as forgotten. */
 class DeletedRoomReplayTest {
     private final Simulation simulation = new Simulation(1, 3);
 
-    @Test
-    @ExpectedToFail(
-            value = "a bundle's import ignores the room's tombstone",
-            withExceptions = AssertionFailedError.class)
-    void lateBundleStoresNoErasedText() {
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "0, true"})
+    void lateBundleStoresNoErasedText(int removerIndex, boolean followsRemoval) {
         Fixture fixture = Fixture.createFixture(simulation, 2);
         EventId targetId = fixture.sendMessage(0);
+        fixture.awaitEvent(1, targetId);
         List<byte[]> bundle = BundleTransport.exportBundle(fixture, 0, 1, true);
+        fixture.awaitEvent(0, fixture.setMembership(removerIndex, 1, "leave"));
+        simulation.runFor(10_000);
+        if (followsRemoval) {
+            bundle = BundleTransport.exportBundle(fixture, 0, 1, true);
+        }
         fixture.redactEvent(0, targetId);
         simulation.runUntil(() -> fixture.isErased(1, targetId), 120_000, () -> "server 1 keeps the text");
-        leaveAndDelete(fixture);
+        deleteRoom(fixture);
         fixture.splitNetwork(1);
 
         BundleTransport.importBundle(fixture, 1, bundle);
@@ -35,9 +39,6 @@ class DeletedRoomReplayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the departed inviter's report overwrites the local end of the invite",
-            withExceptions = AssertionFailedError.class)
     void acceptedInviteIsNotPendingAgain() {
         Fixture fixture = Fixture.createFixture(simulation, 1);
         simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
@@ -65,6 +66,10 @@ class DeletedRoomReplayTest {
 
     private void leaveAndDelete(Fixture fixture) {
         fixture.setMembership(1, 1, "leave");
+        deleteRoom(fixture);
+    }
+
+    private void deleteRoom(Fixture fixture) {
         Room copy = fixture.getRoom(1);
         fixture.getServer(1).getNode().startDeletingRooms(copy::equals);
         simulation.runUntil(copy::isDeleted, 600_000, () -> "server 1 keeps its copy");

@@ -23,7 +23,6 @@ import org.dunmore.weft.federation.archive.EvictionReport;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 0 is rebuilt without one segment of a room whose other member, server 1, is gone. Servers 2 and 3 are its archives. */
 class FinalGapTest {
@@ -70,6 +69,10 @@ class FinalGapTest {
         SimulatedUser latecomer = server.getUser("latecomer");
         simulation.awaitResult(latecomer.joinRoom(fixture.roomId()));
         fillDestroyedSegment();
+        SimulatedUser creator = fixture.getUser(0);
+        simulation.awaitResult(creator.sendEvents(
+                fixture.roomId(),
+                List.of(creator.createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"invite\"}"))));
         EventId localId = sendText(latecomer, "local");
         fixture.awaitEvent(1, localId);
         EventId remoteId = sendText(fixture.getUser(1), "remote");
@@ -86,7 +89,6 @@ class FinalGapTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the server writes no join in a user's name", withExceptions = AssertionError.class)
     void messageOfAUserWithADestroyedJoinIsSentAgain() {
         SimulatedUser latecomer = server.getUser("latecomer");
         simulation.awaitResult(latecomer.joinRoom(fixture.roomId()));
@@ -96,6 +98,21 @@ class FinalGapTest {
         rebuildWithFinalGap();
 
         assertThat(listTexts()).contains("local");
+    }
+
+    @Test
+    void userWithADestroyedJoinWhoLeftLaterHasLeftAgain() {
+        SimulatedUser latecomer = server.getUser("latecomer");
+        simulation.awaitResult(latecomer.joinRoom(fixture.roomId()));
+        fillDestroyedSegment();
+        sendText(latecomer, "local");
+        simulation.awaitResult(latecomer.setMembership(fixture.roomId(), latecomer, "leave"));
+
+        rebuildWithFinalGap();
+
+        assertThat(listTexts()).contains("local");
+        assertThat(fixture.getRoom(0).getCurrentState().getMembership(latecomer.id()))
+                .isEqualTo(Membership.LEAVE);
     }
 
     @Test

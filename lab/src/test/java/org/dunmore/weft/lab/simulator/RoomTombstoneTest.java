@@ -16,7 +16,6 @@ import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The user of server 2 has forgotten the room, and that server deletes its copy. */
 class RoomTombstoneTest {
@@ -201,12 +200,18 @@ class RoomTombstoneTest {
 
     @Test
     void formerMemberReturnsNoOutdatedCopy() {
-        assertNoCopyReturnsFromAFormerMember();
+        assertNoCopyReturnsFromAFormerMember(false);
     }
 
-    private void assertNoCopyReturnsFromAFormerMember() {
-        fixture.setMembership(0, 0, "leave");
-        fixture.awaitConvergence(0, 1, 2);
+    private void assertNoCopyReturnsFromAFormerMember(boolean joinsLater) {
+        EventId leaveId = fixture.setMembership(0, 0, "leave");
+        if (joinsLater) {
+            fixture.awaitEvent(2, leaveId);
+            simulation.awaitResult(fixture.getUser(1).joinRoom(fixture.roomId(), server));
+            fixture.awaitConvergence(1, 2);
+        } else {
+            fixture.awaitConvergence(0, 1, 2);
+        }
         leaveAndDelete();
 
         fixture.restartServer(2, _ -> {});
@@ -216,17 +221,21 @@ class RoomTombstoneTest {
         assertThat(server.findRoom(fixture.roomId())).isNull();
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void formerMemberOfAnEarlierReleaseReturnsNoOutdatedCopy() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerMemberOfAnEarlierReleaseReturnsNoOutdatedCopy(boolean namesPresentMember) {
         Fixture.rewriteMessages(
                 fixture.getServer(0),
                 message -> message instanceof Message.RoomList list
                         ? new Message.RoomList(list.rooms(), list.nextCursor(), list.knownForMillis(), List.of())
                         : message);
         fixture.restartServer(0, _ -> {});
+        if (!namesPresentMember) {
+            fixture.setMembership(1, 1, "leave");
+            fixture.awaitConvergence(0, 1, 2);
+        }
 
-        assertNoCopyReturnsFromAFormerMember();
+        assertNoCopyReturnsFromAFormerMember(!namesPresentMember);
     }
 
     @Test

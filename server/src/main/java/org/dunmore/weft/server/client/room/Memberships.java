@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -59,6 +60,19 @@ public final class Memberships {
         deferredLeaves = new DeferredLeaves(context, rooms, this);
         context.gateway().setAccountPredicate(userId -> accounts.canBeInvited(userId) || accounts.mayLackUser(userId));
         new DeactivatedMembers(context, accounts, this).startSweeps();
+        context.rooms().setLostJoinAuthor(this::authorLostJoin);
+    }
+
+    private void authorLostJoin(Room room, String userId) {
+        if (accounts.canBeMember(userId) && !accounts.isLocked(userId) && !isInviteDeclined(userId, room)) {
+            accounts.authorMarkedEvent(
+                    room,
+                    new EventBody(
+                            userId,
+                            EventTypes.MEMBER,
+                            userId,
+                            Json.MAPPER.writeValueAsBytes(createContent(userId, Membership.JOIN))));
+        }
     }
 
     /** Returns whether the invite that the local state of {@code room} still has was declined or withdrawn. */
