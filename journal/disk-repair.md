@@ -11,11 +11,11 @@ Three properties made small damage expensive:
 
 ## Options
 
-Only the last two were built. The others were rejected by argument.
+Only the last two were built at first. The others were rejected by argument.
 
 | Option | Space | Why not |
 |---|---|---|
-| Parity for each file | About 6% | It repairs no missing or truncated file, and no growing log |
+| Parity for each file | About 6% | It repairs no missing or truncated file, and no growing log. It was added later for [files whose copy has yielded](bugs/bad-page-stops-nearly-full-disk.md) |
 | A journal of own events until a peer has them | Small | It needs its own erasure and acknowledgments, and protects no other table. Old damage still takes a room's state away in a split |
 | A second RocksDB instance | 100% | Twice the memtables and compactions, and damage in both needs a merge by key |
 | Salvage and fetch alone | None | One bit costs a rebuild and 256 events, which a split cannot return. A lost record of the log makes every older row uncertain |

@@ -4,5 +4,5 @@
 - **How it showed.** After an outage of the gateway, a keyword was not pushed, and a mention arrived without its text.
 - **Cause.** The rules ran again on the stub, which has no text.
 - **Fix.** The sender fetches the content. After 10 s without it, the push leaves without its text and is not judged again.
-- **Test.** A run on real servers with an archive. No test in the repository covers it.
+- **Test.** `PushTest.pendingKeywordIsPushedAfterItsEviction`.
 - **Cost.** An unreachable archive delays a pusher by 10 s for each evicted event.

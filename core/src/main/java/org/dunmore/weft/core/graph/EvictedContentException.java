@@ -13,6 +13,22 @@ public final class EvictedContentException extends RuntimeException {
         this.fetch = fetch;
     }
 
+    private EvictedContentException(EvictedContentException original, CompletableFuture<Boolean> fetch) {
+        // It has no cause, because callers take that for the failure inside a CompletionException.
+        super(original.getMessage());
+        this.fetch = fetch;
+    }
+
+    /** Returns a miss whose read can always be repeated, because {@code fallback} runs first if the fetch fails. */
+    public EvictedContentException withFallback(Runnable fallback) {
+        return new EvictedContentException(this, fetch.thenApply(isFetched -> {
+            if (!isFetched) {
+                fallback.run();
+            }
+            return true;
+        }));
+    }
+
     /** Completes with true when the read can be repeated, or with false if no holder has answered in time. */
     public CompletableFuture<Boolean> getFetch() {
         return fetch;

@@ -2,15 +2,18 @@ package org.dunmore.weft.federation.bundle;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.invite.InviteBundles;
 import org.dunmore.weft.federation.mailbox.MailboxExport;
@@ -26,8 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class BundleExport {
     static final int MAX_RECEIPTS_PER_RECORD = 1024;
 
-    /** What the bundle holds so far. {@code inviteCount} includes updates and withdrawals. */
-    public record Summary(boolean complete, int roomCount, long eventCount, int inviteCount) {}
+    /**
+     * What the bundle holds so far. {@code inviteCount} includes updates and withdrawals.
+     *
+     * @param incompleteRoomIds the rooms whose evicted history is omitted, because no archive has delivered it
+     */
+    public record Summary(
+            boolean complete, int roomCount, long eventCount, int inviteCount, List<String> incompleteRoomIds) {}
 
     private final Bundles bundles;
     private final String serverName;
@@ -43,6 +51,7 @@ public final class BundleExport {
     private final ArrayDeque<Room> receiptRooms = new ArrayDeque<>();
     private final ArrayDeque<Supplier<List<Message.Pull>>> pullParts;
 
+    private final SequencedSet<String> incompleteRoomIds = new LinkedHashSet<>();
     private final MailboxExport mailbox;
     private final int inviteCount;
     private int proofCursor;
@@ -105,7 +114,7 @@ public final class BundleExport {
     }
 
     public Summary getSummary() {
-        return new Summary(ended, roomCount, eventCount, inviteCount);
+        return new Summary(ended, roomCount, eventCount, inviteCount, List.copyOf(incompleteRoomIds));
     }
 
     private void prepareRecord() {
@@ -123,7 +132,7 @@ public final class BundleExport {
                     BundleRecord.ROOM_LIST,
                     new ByteWriter().writeList(rooms.keySet(), RoomId::write).toByteArray()));
         } else if (currentRoom != null && currentRoom.hasWork()) {
-            byte[] pack = currentRoom.readPack();
+            byte[] pack = readPack(currentRoom);
             if (pack != null) {
                 eventCount += PackCodec.readEventCount(pack);
                 records.add(new BundleRecord(BundleRecord.PACK, pack));
@@ -157,6 +166,18 @@ public final class BundleExport {
                     .forEach(request -> records.add(BundleRecord.fromMessage(request)));
             records.addAll(bundles.erasureReceipts.listRecords(serverName));
             records.add(new BundleRecord(BundleRecord.END, new byte[0]));
+        }
+    }
+
+    /** One room's unreachable history does not fail the others. */
+    private byte @Nullable [] readPack(OfflinePackExport export) {
+        try {
+            return export.readPack();
+        } catch (EvictedContentException e) {
+            throw e.withFallback(() -> {
+                export.skipEvictedHistory();
+                incompleteRoomIds.add(export.getRoomId().toString());
+            });
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
@@ -122,6 +123,10 @@ public final class OfflinePackExport {
                         .toArray());
     }
 
+    public RoomId getRoomId() {
+        return room.getId();
+    }
+
     /** Returns what the recipient holds once it has imported every pack. */
     public List<Head> getHeads() {
         return heads;
@@ -142,6 +147,12 @@ public final class OfflinePackExport {
 
     public boolean hasWork() {
         return cursor < limit && !room.isDeleted();
+    }
+
+    /** Continues behind the evicted history, which the recipient may hold. Otherwise the heads show it what is missing. */
+    public void skipEvictedHistory() {
+        int residentStart = room.isDeleted() ? limit : room.getEvictedHistory().findResidentStart();
+        cursor = residentStart > cursor ? residentStart : limit;
     }
 
     /** Returns the next encoded pack, or null if this slice of the log has nothing for the recipient. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.bundle.BundleImport;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
@@ -57,9 +58,6 @@ class ArchiveOutageTest extends EvictionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "one room's evicted history fails the whole export",
-            withExceptions = AssertionFailedError.class)
     void bundleCarriesTheNewMessagesOfAnotherRoom() {
         startFederation(ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX);
         fixture.awaitEvent(
@@ -86,6 +84,38 @@ class ArchiveOutageTest extends EvictionFixture {
         assertThat(fixture.getServer(1).hasEvent(otherRoomId, messageId))
                 .as("the message has arrived; failure: %s", failure)
                 .isTrue();
+    }
+
+    @Test
+    void bundleCarriesTheMessagesAfterUnreachableHistoryToAServerThatHoldsIt() {
+        startFederation(ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX);
+        createEvictedHistory();
+        fixture.splitNetwork(0);
+        restartServer(0);
+        EventId messageId = fixture.sendMessage(0);
+
+        BundleImport.Report report =
+                BundleTransport.importBundle(fixture, 1, BundleTransport.exportBundle(fixture, 0, 1, true));
+
+        assertThat(report.incompleteRooms()).isEmpty();
+        assertThat(fixture.hasEvent(1, messageId)).isTrue();
+    }
+
+    @Test
+    void serverThatLacksUnreachableHistoryReportsItsBundleAsIncompleteAndCatchesUpLater() {
+        startFederation(ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX);
+        SimulatedServer.Snapshot backup = fixture.getServer(1).takeSnapshot();
+        EventId lastId = createEvictedHistory();
+        fixture.splitNetwork(0);
+        fixture.restartServer(1, server -> server.restoreBackup(backup));
+        restartServer(0);
+
+        BundleImport.Report report =
+                BundleTransport.importBundle(fixture, 1, BundleTransport.exportBundle(fixture, 0, 1, true));
+
+        assertThat(report.incompleteRooms()).hasSize(1);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(1, lastId);
     }
 
     @Test

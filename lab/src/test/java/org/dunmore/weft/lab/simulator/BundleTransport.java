@@ -3,7 +3,9 @@ package org.dunmore.weft.lab.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.federation.bundle.BundleExport;
 import org.dunmore.weft.federation.bundle.BundleImport;
 
@@ -17,6 +19,7 @@ final class BundleTransport {
         SimulatedServer recipient = fixture.getServer(recipientIndex);
         fixture.simulation().runFor(2000);
         List<byte[]> chunks = new ArrayList<>();
+        CompletableFuture<Void> result = new CompletableFuture<>();
         writer.getProcess().runTask(() -> {
             BundleExport export = writer.getNode()
                     .getBundles()
@@ -24,9 +27,28 @@ final class BundleTransport {
                             recipient.getName(),
                             recipient.getIdentity().certificate().encoded(),
                             wholeHistory);
-            Stream.generate(export::readChunk).takeWhile(Objects::nonNull).forEach(chunks::add);
+            readChunks(export, chunks, result);
         });
+        if (!result.isDone()) {
+            fixture.simulation().awaitResult(result);
+        }
         return chunks;
+    }
+
+    /** Like the admin API, repeats a read after the fetch of evicted history. */
+    private static void readChunks(BundleExport export, List<byte[]> chunks, CompletableFuture<Void> result) {
+        try {
+            Stream.generate(export::readChunk).takeWhile(Objects::nonNull).forEach(chunks::add);
+            result.complete(null);
+        } catch (EvictedContentException e) {
+            var _ = e.getFetch().thenAccept(isFetched -> {
+                if (isFetched) {
+                    readChunks(export, chunks, result);
+                } else {
+                    result.completeExceptionally(e);
+                }
+            });
+        }
     }
 
     static BundleImport.Report importBundle(Fixture fixture, int recipientIndex, List<byte[]> chunks) {

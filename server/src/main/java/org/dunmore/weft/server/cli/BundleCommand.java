@@ -85,6 +85,11 @@ final class BundleCommand {
                     summary.path("room_count"),
                     summary.path("invite_count"),
                     byteCount);
+            for (JsonNode roomId : summary.path("incomplete_room_ids")) {
+                printLine(
+                        "Incomplete: %s: no archive has delivered its evicted history. Unless %s holds that, export again when one is reachable",
+                        roomId.asString(), serverName);
+            }
         }
     }
 

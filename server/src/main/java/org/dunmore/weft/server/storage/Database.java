@@ -345,7 +345,7 @@ public final class Database implements AutoCloseable {
     }
 
     private void repairFiles() throws IOException {
-        for (String name : mirror.listNames()) {
+        for (String name : mirror.listRepairableNames()) {
             repairFile(name, () -> !closing);
         }
     }

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.server.config.DurableFiles;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A second copy of every {@link DataFile}, from which damage is repaired byte for byte. Bytes are copied as soon as they
- * are written, and are not synced. A failure to copy never fails a write. Thread-safe. See journal/disk-repair.md.
+ * are written, and are not synced. A failure to copy never fails a write. While space is short, the
+ * large files have only {@link ParityFiles}. Thread-safe. See journal/disk-repair.md.
  */
 final class Mirror implements AutoCloseable {
     static final String DIRECTORY_NAME = "mirror";
@@ -38,7 +40,9 @@ final class Mirror implements AutoCloseable {
     private final Consumer<DamageReport> reporter;
     private final NavigableMap<String, MirroredFile> filesByName = new ConcurrentSkipListMap<>(DataFile.NAME_ORDER);
 
-    /** The older files without a complete copy. A flush must not wait for these. */
+    private final ParityFiles parityFiles;
+
+    /** The older files without a complete copy, or without parity while the mirror is reduced. A flush must not wait for these. */
     private final Set<String> backlogNames = ConcurrentHashMap.newKeySet();
 
     /** The files that the start found missing. They may have been obsolete. */
@@ -60,12 +64,14 @@ final class Mirror implements AutoCloseable {
         this.directory = directory;
         this.reporter = reporter;
         mirrorDirectory = directory.resolve(DIRECTORY_NAME);
+        parityFiles = new ParityFiles(directory, mirrorDirectory);
         for (Path path :
                 Files.isDirectory(mirrorDirectory) ? DataDirectories.listEntries(mirrorDirectory) : List.<Path>of()) {
             String name = String.valueOf(path.getFileName()).replace(SUFFIX, "");
             if (DataFile.findKind(name) != null) {
                 getFile(name);
             }
+            parityFiles.addEntry(name);
         }
         String mirrored = findNewestName(DataFile.MANIFEST);
         String current = LogFileCheck.findCurrentName(directory);
@@ -80,6 +86,13 @@ final class Mirror implements AutoCloseable {
         String mirroredManifest = findNewestName(DataFile.MANIFEST);
         if (!usable) {
             deleteCopies(_ -> true);
+            parityFiles.deleteFiles(_ -> true);
+        }
+        parityFiles.deleteOrphanedFiles();
+        for (String name : parityFiles.listNames()) {
+            if (thorough || parityFiles.countUncoveredBytes(name) < 0) {
+                repairFromParity(name, () -> true);
+            }
         }
         for (Map.Entry<String, MirroredFile> entry : filesByName.entrySet()) {
             String name = entry.getKey();
@@ -120,11 +133,12 @@ final class Mirror implements AutoCloseable {
         }
     }
 
-    /** Returns the files that exist, and differ from an intact page of their copy. Changes no file. */
+    /** Returns the files that exist, and differ from an intact page of their copy or from their parity. Changes no file. */
     List<String> listDamagedFiles() throws IOException {
         List<String> names = new ArrayList<>();
         for (String name : !usable ? List.<String>of() : DataFile.listAllNames(directory)) {
-            if (createFile(name).comparePages(false, () -> true).damagedPageCount > 0) {
+            if (createFile(name).comparePages(false, () -> true).damagedPageCount > 0
+                    || parityFiles.checkPages(name, false, () -> true) > 0) {
                 names.add(name);
             }
         }
@@ -174,16 +188,19 @@ final class Mirror implements AutoCloseable {
 
     /** Copies the new bytes of the data file {@code name}, which RocksDB may have deleted meanwhile. */
     void copyFile(String name) {
-        if (reduced && isBulkFile(name)) {
-            return;
-        }
-        MirroredFile file = getFile(name);
         try {
             if (!isBulkFile(name)) {
-                file.copyNewBytes();
-            } else if (file.countUncopiedBytes() > 0) {
+                getFile(name).copyNewBytes();
+            } else if (reduced) {
+                parityFiles.coverNewBytes(name);
+            } else if (getFile(name).countUncopiedBytes() > 0) {
+                repairFromParity(name, () -> true);
+                MirroredFile file = getFile(name);
                 file.copyNewBytes();
                 file.closeFiles();
+                if (!reduced) {
+                    parityFiles.deleteFiles(name::equals);
+                }
             }
         } catch (IOException e) {
             if (Files.exists(directory.resolve(name))) {
@@ -192,10 +209,15 @@ final class Mirror implements AutoCloseable {
         }
     }
 
-    /** Copies one file of the backlog, and returns false if there is none. Its content is not verified. */
-    boolean copyBacklogFile() {
-        Optional<String> name =
-                reduced ? Optional.empty() : backlogNames.stream().findAny();
+    /**
+     * Copies one file of the backlog, and returns false if there is none. Its content is not verified. A reduced mirror takes
+     * a file only if its parity fits in {@code spareBytes}.
+     */
+    boolean copyBacklogFile(long spareBytes) {
+        Optional<String> name = backlogNames.stream()
+                .filter(candidate ->
+                        !reduced || ParityFile.estimateBytes(parityFiles.countUncoveredBytes(candidate)) <= spareBytes)
+                .findAny();
         name.ifPresent(this::copyFile);
         name.ifPresent(backlogNames::remove);
         return name.isPresent();
@@ -221,7 +243,8 @@ final class Mirror implements AutoCloseable {
         copyNewFiles();
         mayHaveObsoleteCopies = false;
         deleteCopies(name -> absentNames.contains(name) && !live.containsFile(name));
-        if (!filesByName.keySet().stream().allMatch(live::containsFile)) {
+        parityFiles.deleteOrphanedFiles();
+        if (!listRepairableNames().stream().allMatch(live::containsFile)) {
             mayHaveObsoleteCopies = true;
         }
     }
@@ -240,6 +263,13 @@ final class Mirror implements AutoCloseable {
         return List.copyOf(filesByName.keySet());
     }
 
+    /** Returns the names of the files with a copy or with parity. */
+    List<String> listRepairableNames() {
+        return Stream.concat(listNames().stream(), parityFiles.listNames().stream())
+                .distinct()
+                .toList();
+    }
+
     /**
      * Repairs the file {@code name} and its copy from each other, and reports that. Nothing may delete the file during the
      * call, because it would be written again.
@@ -254,6 +284,7 @@ final class Mirror implements AutoCloseable {
                     "had damaged or missing pages (" + result.damagedPageCount
                             + "), which were restored from the mirror");
         }
+        result.damagedPageCount += repairFromParity(name, proceed);
         if (isShortened) {
             result.damagedCopyPageCount++;
             DataDirectories.createPrivateDirectory(mirrorDirectory);
@@ -263,6 +294,15 @@ final class Mirror implements AutoCloseable {
             reportRepair(DIRECTORY_NAME + "/" + name + SUFFIX, "had damaged or missing pages, which were copied again");
         }
         return result;
+    }
+
+    /** Returns the number of repaired pages. */
+    private int repairFromParity(String name, BooleanSupplier proceed) throws IOException {
+        int pageCount = parityFiles.checkPages(name, true, proceed);
+        if (pageCount > 0) {
+            reportRepair(name, "had damaged or missing pages (" + pageCount + "), which were restored from its parity");
+        }
+        return pageCount;
     }
 
     /** Repairs a table that a compaction is about to read. */
@@ -283,7 +323,10 @@ final class Mirror implements AutoCloseable {
         if (isReduced) {
             reduced = true;
             deleteCopies(Mirror::isBulkFile);
-            LOG.warn("{} is short of space, so its tables have no second copy until space is freed", directory);
+            collectBacklog();
+            LOG.warn(
+                    "{} is short of space, so its tables have no second copy, only parity, until space is freed",
+                    directory);
         } else {
             collectBacklog();
             reduced = false;

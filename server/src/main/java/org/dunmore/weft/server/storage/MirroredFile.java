@@ -163,7 +163,7 @@ final class MirroredFile {
         for (int offset = 0; offset < byteCount; ) {
             int pageOffset = (int) (copiedLength % PAYLOAD_BYTES);
             if (pageOffset == 0) {
-                tailChecksum = startChecksum(copiedLength / PAYLOAD_BYTES);
+                tailChecksum = startChecksum(nameHash, copiedLength / PAYLOAD_BYTES);
             }
             int length = Math.min(byteCount - offset, PAYLOAD_BYTES - pageOffset);
             tailChecksum.update(buffers.content, offset, length);
@@ -184,7 +184,7 @@ final class MirroredFile {
         int length = readBytes(copy, pageIndex * PAGE_BYTES, page) - Integer.BYTES;
         copiedLength = pageIndex * PAYLOAD_BYTES;
         if (isValidPage(pageIndex, page, 0, length)) {
-            tailChecksum = startChecksum(pageIndex);
+            tailChecksum = startChecksum(nameHash, pageIndex);
             tailChecksum.update(page, 0, length);
             copiedLength += length;
         } else if (file.length() > pageIndex * PAGE_BYTES) {
@@ -239,13 +239,13 @@ final class MirroredFile {
     }
 
     private int computeChecksum(long pageIndex, byte[] bytes, int offset, int length) {
-        CRC32C checksum = startChecksum(pageIndex);
+        CRC32C checksum = startChecksum(nameHash, pageIndex);
         checksum.update(bytes, offset, length);
         return (int) checksum.getValue();
     }
 
     /** The checksum covers the page's location, to detect a write that the device has misdirected. */
-    private CRC32C startChecksum(long pageIndex) {
+    static CRC32C startChecksum(int nameHash, long pageIndex) {
         CRC32C checksum = new CRC32C();
         checksum.update(
                 new ByteWriter(12).writeInt(nameHash).writeLong(pageIndex).toByteArray());
@@ -253,7 +253,7 @@ final class MirroredFile {
     }
 
     /** Returns whether {@code length} bytes were readable. */
-    private static boolean readPage(Path path, long fileOffset, byte[] buffer, int bufferOffset, int length)
+    static boolean readPage(Path path, long fileOffset, byte[] buffer, int bufferOffset, int length)
             throws IOException {
         byte[] page = new byte[length];
         int byteCount = readBytes(path, fileOffset, page);
@@ -262,7 +262,7 @@ final class MirroredFile {
     }
 
     /** Returns the number of bytes read, which is 0 for a missing file or an unreadable sector. */
-    private static int readBytes(Path path, long offset, byte[] buffer) throws IOException {
+    static int readBytes(Path path, long offset, byte[] buffer) throws IOException {
         if (Files.notExists(path)) {
             return 0;
         }
@@ -278,7 +278,7 @@ final class MirroredFile {
         }
     }
 
-    private static void writeBytes(Path path, long offset, byte[] bytes) throws IOException {
+    static void writeBytes(Path path, long offset, byte[] bytes) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
             file.seek(offset);
             file.write(bytes);

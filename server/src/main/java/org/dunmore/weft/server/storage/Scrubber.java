@@ -19,6 +19,9 @@ final class Scrubber implements AutoCloseable {
     /** Below this much free space the mirror is reduced, before the server would refuse messages. */
     static final long MIN_FREE_BYTES = 128 << 20;
 
+    /** The parity of older files leaves this much, so that it never makes the server refuse messages at once. */
+    private static final long MIN_FREE_BYTES_FOR_PARITY = GroupCommitter.RESERVE_BYTES + (8 << 20);
+
     private static final Duration TICK = Duration.ofSeconds(1);
     private static final Duration MIN_PASS_INTERVAL = Duration.ofSeconds(30);
     private static final Duration MAX_PASS_INTERVAL = Duration.ofHours(20);
@@ -57,12 +60,12 @@ final class Scrubber implements AutoCloseable {
     /** Repairs the file that {@code failure} names, or else every file. Returns whether any was damaged. */
     boolean repairDamage(StorageException failure) {
         String message = String.valueOf(failure.getMessage());
-        List<String> names = mirror.listNames().stream()
+        List<String> names = mirror.listRepairableNames().stream()
                 .filter(name -> message.contains("/" + name))
                 .toList();
         try {
             boolean hasRepaired = false;
-            for (String name : names.isEmpty() ? mirror.listNames() : names) {
+            for (String name : names.isEmpty() ? mirror.listRepairableNames() : names) {
                 hasRepaired |= database.repairFile(name, () -> true).damagedPageCount > 0;
             }
             return hasRepaired;
@@ -76,7 +79,7 @@ final class Scrubber implements AutoCloseable {
     void runPass() throws IOException {
         sliceStartNanos = System.nanoTime();
         workNanos = 0;
-        for (String name : mirror.listNames()) {
+        for (String name : mirror.listRepairableNames()) {
             if (!pauseIfDue()) {
                 return;
             }
@@ -108,7 +111,7 @@ final class Scrubber implements AutoCloseable {
             if (mirror.mayHaveObsoleteCopies()) {
                 mirror.deleteObsoleteCopies(database::listLiveFiles);
             }
-            if (!mirror.copyBacklogFile()) {
+            if (!mirror.copyBacklogFile(freeBytes.getAsLong() - MIN_FREE_BYTES_FOR_PARITY)) {
                 return;
             }
             hasUnverifiedPages = true;

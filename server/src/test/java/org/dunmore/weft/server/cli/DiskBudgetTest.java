@@ -190,6 +190,8 @@ class DiskBudgetTest extends FederationFixture {
         federation.stopServer("south");
         restartNorth();
         assertThatThrownBy(() -> readAllTexts(alice)).hasMessageContaining("archive server");
+        assertThat(runOn("north", "bundle", "export", "south", directory.resolve("bundle"), "--all"))
+                .contains("Incomplete: " + roomId);
         sendText("live");
         assertThat(alice.get("/sync").findValuesAsString("body")).contains("live");
         alice.sendRequest(

@@ -17,6 +17,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.EvictedHistory;
+import org.dunmore.weft.core.graph.FetchedChunks;
+import org.dunmore.weft.core.graph.HistoryChunk;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
@@ -394,6 +397,47 @@ class PushTest {
         assertThat(takeAcceptedId()).isEqualTo(keptId);
         String nextId = sendMention(amal);
         assertThat(takeAcceptedId()).isEqualTo(nextId);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void pendingKeywordIsPushedAfterItsEviction(boolean isArchiveReachable) throws InterruptedException {
+        bo.put(RULES + "room/" + roomId, "{'actions':[]}").assertOk();
+        bo.put(RULES + "content/keyword", "{'pattern':'blood'," + HIGHLIGHT + "}")
+                .assertOk();
+        gatewayStatus = 503;
+        String eventId = amal.sendText(roomId, "need blood").getString("event_id");
+        awaitAttempt(eventId);
+        for (int index = 0; index < EvictedHistory.SEGMENT_LENGTH; index++) {
+            amal.sendText(roomId, "muted").assertOk();
+        }
+        Room room = server.getRoom(roomId);
+        ApiFixture.runOnLoop(() -> {
+            EvictedHistory.Plan plan = room.getEvictedHistory().planEviction(0);
+            assertThat(room.getEvictedHistory().evictSegment(plan)).isTrue();
+            // The restart resets the backoff.
+            server.restartServer();
+            FetchedChunks cache = server.rooms.getFetchedChunks();
+            cache.setFetcher(reference -> {
+                if (isArchiveReachable) {
+                    cache.addChunk(
+                            reference,
+                            HistoryChunk.openChunk(
+                                    reference, plan.chunks().getFirst().ciphertext()));
+                } else {
+                    server.nowMillis += 1000;
+                }
+                return new CompletableFuture<>();
+            });
+        });
+        // An attempt that was rendered before the eviction may still be in flight.
+        notifications.clear();
+        awaitAttempt(eventId);
+
+        JsonNode notification = takeNotification();
+
+        assertThat(notification.get("event_id").stringValue()).isEqualTo(eventId);
+        assertThat(notification.at("/content/body").asString("")).isEqualTo(isArchiveReachable ? "need blood" : "");
     }
 
     /** Skips the attempts for other events. If they do not end, their backoff exceeds the timeout of {@link #takeNotification}. */
