@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { DeviceId, initAsync, OlmMachine, RequestType, UserId } from "@matrix-org/matrix-sdk-crypto-wasm";
 import {
   assertCiphertext,
   createChat,
@@ -202,4 +203,21 @@ test("expected to fail: a password change on another device deletes the drafts a
   await waitUntil("the login has ended", () => page.getByLabel("User name").isVisible());
   const storedKeys = await page.evaluate(() => Object.keys(localStorage));
   assertKnownFailure(() => assert.deepEqual(storedKeys, []));
+});
+
+test("expected to fail: each message names the member whose device has no key to claim", async () => {
+  const { users, userPages, roomId } = await createChat();
+  const [page] = userPages;
+  const [guest] = await pages.registerUsers(0);
+  await initAsync();
+  const machine = await OlmMachine.initialize(new UserId(guest.id), new DeviceId(guest.deviceId));
+  const upload = (await machine.outgoingRequests()).find(({ type }) => type === RequestType.KeysUpload);
+  await guest.callApi("POST", "/keys/upload", { device_keys: JSON.parse(upload.body).device_keys });
+  await users[0].callApi("POST", `/rooms/${roomId}/invite`, { user_id: guest.id });
+  await sendText(page, "first secret");
+  await findMessage(page, "first secret").getByText(`Cannot be read by ${guest.id}`).waitFor();
+  await sendText(page, "second secret");
+  await waitForEvent(page, "second secret");
+  const text = await findMessage(page, "second secret").and(page.locator("[data-event-id]")).innerText();
+  assertKnownFailure(() => assert.match(text, /Cannot be read by/));
 });

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { clickButton, waitUntil } from "./fixture.js";
+import { assertKnownFailure, clickButton, waitUntil } from "./fixture.js";
 import {
   attachFile,
   drawPhoto,
@@ -159,4 +159,36 @@ test("a jump from the first unread message to the newest does not read those bet
   await clickButton(page, "Newest");
   await waitUntil("the last message is read", async () => (await writer.fetchReaderCounts(roomId))[39] === 1);
   assert.deepEqual((await writer.fetchReaderCounts(roomId)).slice(10, 30), Array(20).fill(0));
+});
+
+test("expected to fail: a message that a seal hid from a reader is not read after the unseal", async () => {
+  const [owner, writer, reader] = await pages.registerUsers(0, 0, 0);
+  const roomId = await owner.createRoom("Unsealed", writer, reader);
+  const sealPath = `/rooms/${roomId}/state/org.dunmore.weft.seal/user:${writer.id}`;
+  await owner.callApi("PUT", sealPath, { sealed: true });
+  await writer.sendText(roomId, "Close the well");
+  await owner.sendText(roomId, "Good morning");
+  const page = await pages.openRoom(reader, "Unsealed");
+  await waitForReaderCounts(owner, roomId, [1]);
+  await page.close();
+  await owner.callApi("PUT", sealPath, { sealed: false });
+  const counts = await writer.fetchReaderCounts(roomId);
+  assertKnownFailure(() => assert.deepEqual(counts, [0, 1]));
+});
+
+test("expected to fail: “Mark read” on expired messages blocks no later receipt", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Expired", reader);
+  await writer.sendNumbered(roomId, "order", 12);
+  const page = await pages.openRoom(reader, "Expired");
+  const requestUrls = [];
+  page.on("request", (request) => requestUrls.push(decodeURIComponent(request.url())));
+  await page.getByText("Mark read").waitFor();
+  await writer.callApi("PUT", `/rooms/${roomId}/state/m.room.retention/`, { max_lifetime: 20_000 });
+  await waitUntil("all have expired", async () => (await reader.readBodies(roomId)).length === 0);
+  await clickButton(page, "Mark read");
+  const { event_id: eventId } = await writer.sendText(roomId, "Close the well");
+  await waitUntilOnScreen(page, "Close the well");
+  await waitForReceiptDelay(page);
+  assertKnownFailure(() => assert.ok(requestUrls.some((url) => url.endsWith(`/receipt/m.read/${eventId}`))));
 });

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, saveScreenshot } from "../fixture.js";
+import { assertKnownFailure, clickButton, saveScreenshot } from "../fixture.js";
 import {
   confirmAction,
   findMessage,
@@ -8,7 +8,9 @@ import {
   pages,
   readTexts,
   searchText,
+  selectRoom,
   sendText,
+  waitForBadge,
   waitUntilOnScreen,
 } from "../pages.js";
 
@@ -131,4 +133,51 @@ test("removing an edit says that it undoes the edit, and an edit of a removed me
   await clickButton(page, "Send");
   await findMessage(page, "Send 30 crates").getByText("Saved").waitFor();
   assert.deepEqual(await user.readBodies(roomId), ["Send 30 crates"]);
+});
+
+test("expected to fail: search finds a message behind a page of outdated edits", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Stock");
+  await user.sendText(roomId, "insulin is in the fridge");
+  const stock = await user.sendText(roomId, "stock: insulin 20");
+  for (let count = 19; count >= 0; count--) await user.sendEdit(roomId, stock, `stock: insulin ${count}`);
+  await user.sendEdit(roomId, stock, "stock: nothing");
+  const page = await pages.logInUser(user);
+  await searchText(page, "insulin");
+  const texts = await readTexts(page, "#search");
+  assertKnownFailure(() => assert.deepEqual(texts, ["insulin is in the fridge"]));
+});
+
+test("expected to fail: search finds the current text of an edit whose body lacks it", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Fallback");
+  const original = await user.sendText(roomId, "insulin is in the fridge");
+  await user.sendContent(roomId, {
+    msgtype: "m.text",
+    body: "* (edited)",
+    "m.new_content": { msgtype: "m.text", body: "insulin is in the blue fridge" },
+    "m.relates_to": { rel_type: "m.replace", event_id: original.event_id },
+  });
+  const page = await pages.logInUser(user);
+  await searchText(page, "insulin");
+  const texts = await readTexts(page, "#search");
+  assertKnownFailure(() => assert.deepEqual(texts, ["insulin is in the blue fridge"]));
+});
+
+test("expected to fail: the first sync deletes the cached text of a message that was removed meanwhile", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Ward", reader);
+  const event = await writer.sendText(roomId, "patient diagnosis");
+  const page = await pages.openRoom(reader, "Ward");
+  await findRow(page, event).waitFor();
+  await clickButton(page, "All rooms");
+  await page.goto("about:blank");
+  await writer.callApi("PUT", `/rooms/${roomId}/redact/${event.event_id}/a`, {});
+  await writer.sendNumbered(roomId, "order", 2);
+  await page.goto(page.link.url);
+  await waitForBadge(page, "2");
+  page.link.setUp(false);
+  await selectRoom(page, "Ward");
+  const texts = await readTexts(page);
+  assertKnownFailure(() => assert.ok(!texts.includes("patient diagnosis")));
 });
