@@ -90,11 +90,18 @@ final class UserCommand {
                 .valueStream()
                 .map(JsonNode::asString)
                 .collect(Collectors.toSet());
+        Map<String, Integer> numbersByUserId = new HashMap<>();
         List<ValidatedRow> rows = new ArrayList<>();
         List<String> problems = new ArrayList<>(table.problems());
         for (UserTable.Row row : table.rows()) {
             try {
-                rows.add(validateRow(client, row, requiresNewPassword));
+                ValidatedRow validated = validateRow(client, row, requiresNewPassword);
+                rows.add(validated);
+                Integer firstNumber = numbersByUserId.putIfAbsent(validated.userId, row.number());
+                if (firstNumber != null) {
+                    problems.add("row %d repeats the username \"%s\" of row %d"
+                            .formatted(row.number(), row.username(), firstNumber));
+                }
             } catch (ConfigException e) {
                 problems.add(describeFailure(row, e));
             }

@@ -2,10 +2,8 @@ package org.dunmore.weft.server.cli;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -112,13 +110,7 @@ record UserTable(List<Row> rows, List<String> ignoredColumns, List<String> probl
     }
 
     private static void checkRows(List<Row> rows, List<String> problems) {
-        Map<String, Integer> numbersByUsername = new HashMap<>();
         for (Row row : rows) {
-            Integer firstNumber = numbersByUsername.putIfAbsent(row.username, row.number);
-            if (firstNumber != null && !row.username.isEmpty()) {
-                problems.add("row %d repeats the username \"%s\" of row %d"
-                        .formatted(row.number, row.username, firstNumber));
-            }
             if (SUMMARY_LABEL.matcher(row.username).matches()) {
                 problems.add("row %d may be a summary; delete it, or use \"weft user add %s\" if it is a person"
                         .formatted(row.number, row.username));

@@ -85,6 +85,33 @@ class RemoteReceiptTest extends FederationFixture {
                 .doesNotContain(northId);
     }
 
+    @Test
+    void userWhoJoinsInASplitReadsTheMessagesOfTheOtherSide() throws Exception {
+        JsonClient dave = federation.createClient(
+                "south",
+                federation
+                        .createClient("south", "")
+                        .post("/register", Map.of("username", "dave", "auth", Map.of("type", "m.login.dummy")))
+                        .path("access_token")
+                        .asString());
+        String earlierId = sendMessage(carol, Map.of("body", "earlier"));
+        awaitEqualRooms();
+        federation.stopServer("south");
+        String concurrentId = sendMessage(carol, Map.of("body", "north"));
+        federation.stopServer("north");
+        federation.startServer("south");
+        dave.post("/rooms/" + roomId + "/join", Map.of());
+        federation.startServer("north");
+        awaitEqualRooms();
+        String lastId = sendMessage(carol, Map.of("body", "last"));
+        awaitEqualRooms();
+
+        sendReceipt(dave, lastId);
+        waitUntil(() -> countReaders(lastId) == 1);
+
+        assertThat(Stream.of(earlierId, concurrentId).map(this::countReaders)).containsExactly(0, 1);
+    }
+
     /** The last three receipts with a gap are signed while north is down, so it gets only the last. */
     @Test
     void dismissedMessagesAreNeverShownAsRead() throws Exception {

@@ -35,7 +35,6 @@ class RepeatedImportTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the import compares cells, not user IDs", withExceptions = AssertionError.class)
     void userIdThatRepeatsAUsernamePreventsEveryAccount() throws IOException {
         Path file = writeTable("username,displayname\nomar,Omar Ali\n@omar:north,Omar Bello");
 

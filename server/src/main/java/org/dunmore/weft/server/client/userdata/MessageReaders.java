@@ -72,12 +72,15 @@ public final class MessageReaders {
                 countsByServer.values().stream().mapToLong(Long::longValue).sum());
     }
 
-    /** A receipt covers all earlier events, also those that are hidden from its user or were never unread for them. */
+    /**
+     * A receipt covers all earlier events, also those that are hidden from its user or were never unread for them. An event
+     * that is concurrent with the join was unread, wherever it is in this server's log.
+     */
     private boolean isAddressee(String userId, StoredEvent event) {
         ReadAccess access = accessByUser.computeIfAbsent(userId, view::getAccess);
         StateEvent join = access.findLatestJoin();
         return join != null
-                && event.getPosition() > Memberships.findUnreadStartPosition(view, join)
-                && access.canSee(event.getPosition());
+                && access.canSee(event.getPosition())
+                && !view.isInPast(event, Memberships.findUnreadStartPosition(view, join));
     }
 }
