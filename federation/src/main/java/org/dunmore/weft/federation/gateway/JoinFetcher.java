@@ -64,6 +64,9 @@ public final class JoinFetcher {
 
     private static final long STALL_TIMEOUT_MILLIS = 15_000;
 
+    /** A source's fetch of evicted history fails no sooner than this. */
+    private static final long MIN_FAILED_FETCH_MILLIS = 2000;
+
     /** A source whose bytes bring no event in this time goes behind the other candidates, and the time doubles. */
     private static final long INITIAL_EVENT_TIMEOUT_MILLIS = 8000;
 
@@ -464,7 +467,9 @@ public final class JoinFetcher {
                     forbiddenByInviter |= status == Status.FORBIDDEN && invitingServers.contains(peer.getName());
                     if (status == Status.UNKNOWN_ROOM) {
                         List<String> referrals = link.getState().getReferrals();
-                        fullSource = referrals.contains(peer.getName()) ? peer : fullSource;
+                        if (referrals.contains(peer.getName())) {
+                            recordDeferral(peer, context.scheduler().getNow() - now);
+                        }
                         addReferrals(referrals);
                     }
                     handleStatus(peer, status);
@@ -483,6 +488,16 @@ public final class JoinFetcher {
             } else {
                 peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED);
                 context.scheduler().scheduleAction(now + POLL_MILLIS, () -> awaitConnection(peer, startMillis));
+            }
+        }
+
+        /** A full disk refuses at once. A later refusal follows a failed fetch from an archive, which may succeed when repeated. */
+        private void recordDeferral(Peer source, long elapsedMillis) {
+            if (elapsedMillis < MIN_FAILED_FETCH_MILLIS) {
+                fullSource = source;
+            } else {
+                anyTransferBroke = true;
+                recordUnreached(source);
             }
         }
 

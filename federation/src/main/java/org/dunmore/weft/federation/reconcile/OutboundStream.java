@@ -77,7 +77,7 @@ final class OutboundStream implements Connection.StreamWorker {
     private int rightsVersion = -1;
     private boolean mayRead;
 
-    /** Whether the requested join is permitted, but this server could not store it and pass it on. */
+    /** Whether the requested join is permitted, but this server could not store it and pass it on, or cannot read its history. */
     private boolean joinDeferred;
 
     private long creditBytes;
@@ -330,10 +330,7 @@ final class OutboundStream implements Connection.StreamWorker {
                 cost += preparePack();
             } catch (EvictedContentException e) {
                 awaitsArchive = true;
-                e.runAfterFetch(() -> {
-                    awaitsArchive = false;
-                    scheduleWork();
-                });
+                var _ = e.getFetch().thenAccept(this::resumeAfterFetch);
                 return cost + (long) BUILT_EVENT_COST * targetCount;
             }
         }
@@ -354,6 +351,24 @@ final class OutboundStream implements Connection.StreamWorker {
                     canServe() ? new StreamStatus(request.streamId(), Status.CAUGHT_UP) : createRefusal());
         }
         return cost;
+    }
+
+    /** A joiner knows no other member yet, and one of those may hold what no archive delivers. */
+    private void resumeAfterFetch(boolean isFetched) {
+        awaitsArchive = false;
+        if (!isFetched
+                && !closed
+                && !room.isDeleted()
+                && mayRead
+                && !hasStaleRights()
+                && hasCurrentRights()
+                && !request.joiningUser().isEmpty()
+                && local.rights().getAdmittingServers().size() > 1) {
+            joinDeferred = true;
+            close();
+            connection.sendMessage(createRefusal());
+        }
+        scheduleWork();
     }
 
     /** A joiner that knows no other member would stay alone, and a server without storage does not learn of a ban. */

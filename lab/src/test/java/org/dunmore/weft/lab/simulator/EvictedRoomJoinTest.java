@@ -6,8 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The federation is so large that the joining server has no connection to the second member. */
 @Tag("slow")
@@ -17,10 +15,32 @@ class EvictedRoomJoinTest extends EvictionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a member that waits for its archives names no other member",
-            withExceptions = AssertionFailedError.class)
     void joinTurnsToAMemberWithAllEvents() {
+        SimulatedServer joiningServer = startWithoutArchives();
+
+        CompletableFuture<EventId> join =
+                joiningServer.getUser("user").joinRoom(fixture.roomId(), fixture.getServer(0));
+        simulation.runFor(60_000);
+
+        assertThat(join.state()).as("state of the join after 60 s").isEqualTo(CompletableFuture.State.SUCCESS);
+    }
+
+    @Test
+    void joinOutlastsAShortOutageOfTheArchivesIfTheOtherMemberIsDown() {
+        SimulatedServer joiningServer = startWithoutArchives();
+        fixture.getServer(1).kill();
+
+        CompletableFuture<EventId> join =
+                joiningServer.getUser("user").joinRoom(fixture.roomId(), fixture.getServer(0));
+        simulation.runFor(30_000);
+        fixture.getServer(ARCHIVE_INDEX).start();
+        simulation.runFor(120_000);
+
+        assertThat(join.state()).as("state of %s", join).isEqualTo(CompletableFuture.State.SUCCESS);
+    }
+
+    /** Returns a server without a connection to server 1. */
+    private SimulatedServer startWithoutArchives() {
         // As a seed, server 1 would be connected to every server.
         simulation.getServers().forEach(server -> server.setSeeds(simulation.selectServers(5, 6, 7)));
         startFederation(ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX);
@@ -30,17 +50,11 @@ class EvictedRoomJoinTest extends EvictionFixture {
         killArchives();
         restartServer(0);
         simulation.runFor(600_000);
-        SimulatedServer joiningServer = simulation.getServers().reversed().stream()
+        return simulation.getServers().reversed().stream()
                 .filter(server -> server.getNode().getPeerStatuses().stream()
                         .noneMatch(peer -> peer.connected()
                                 && peer.name().equals(fixture.getServer(1).getName())))
                 .findFirst()
                 .orElseThrow();
-
-        CompletableFuture<EventId> join =
-                joiningServer.getUser("user").joinRoom(fixture.roomId(), fixture.getServer(0));
-        simulation.runFor(60_000);
-
-        assertThat(join.state()).as("state of the join after 60 s").isEqualTo(CompletableFuture.State.SUCCESS);
     }
 }
