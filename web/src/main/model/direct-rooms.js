@@ -49,7 +49,7 @@ async function findDirectRoom(userId, requiresEncryption) {
   const unnamedIds = [...store.rooms.values()]
     .filter((room) => room.section === "join" && room.heroIds.join() === userId && !room.getExplicitName())
     .map((room) => room.id);
-  const roomIds = [...listRoomIds(await fetchOptional(DIRECT_PATH), userId), ...unnamedIds];
+  const roomIds = [...listRoomIds(await fetchDirectRooms(), userId), ...unnamedIds];
   const encryptedIds = roomIds.filter((roomId) => store.rooms.get(roomId)?.isEncrypted());
   for (const roomId of new Set([...encryptedIds, ...roomIds])) {
     if (await isPrivateWith(roomId, userId, requiresEncryption)) return roomId;
@@ -127,6 +127,16 @@ function listRoomIds(content, userId) {
   return [content?.[userId]].flat().filter((roomId) => typeof roomId === "string");
 }
 
+/** After a data loss the server may not know m.direct yet. It then merges a write with the entries that return. */
+async function fetchDirectRooms() {
+  try {
+    return await fetchOptional(DIRECT_PATH);
+  } catch (error) {
+    if (requireApiError(error).body.errcode === "ORG.DUNMORE.WEFT_CATCHING_UP") return undefined;
+    throw error;
+  }
+}
+
 /**
  * A write replaces all of m.direct, so it starts from the server's copy.
  * @param {string} userId
@@ -134,7 +144,7 @@ function listRoomIds(content, userId) {
  */
 function addDirectRoom(userId, roomId) {
   const updateContent = async () => {
-    const content = await fetchOptional(DIRECT_PATH);
+    const content = await fetchDirectRooms();
     const roomIds = listRoomIds(content, userId);
     if (!roomIds.includes(roomId)) await callApi("PUT", DIRECT_PATH, { ...content, [userId]: [roomId, ...roomIds] });
   };

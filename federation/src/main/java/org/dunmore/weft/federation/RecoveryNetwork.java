@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation;
 
+import java.util.function.Predicate;
 import java.util.Collection;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.EventId;
@@ -48,6 +49,11 @@ record RecoveryNetwork(Scheduler scheduler, PeerManager peers, Replicator replic
     @Override
     public boolean isDialingUnknownSeed() {
         return peers.isDialingUnknownSeed();
+    }
+
+    @Override
+    public boolean matchesAllSeeds(Predicate<Peer> predicate) {
+        return peers.matchesAllSeeds(predicate);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.serverlog;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -33,7 +34,7 @@ public final class ReplicatedStore implements KeyValueStore {
 
     /** Each write to these tables is a user's or an operator's decision, even if this disk already has its result. */
     private static final Set<Table> DECISION_TABLES = EnumSet.of(
-            Table.DEVICES, Table.REGISTRATION_TOKENS, Table.ACCOUNT_DATA, Table.PUBLISHED_ROOMS, Table.UPLOAD_HEADERS);
+            Table.DEVICES, Table.REGISTRATION_TOKENS, Table.ACCOUNT_DATA, Table.PROFILES, Table.PUBLISHED_ROOMS, Table.UPLOAD_HEADERS);
 
     /** The tables in which an earlier release deleted rows at a user's or an operator's request. */
     private static final Set<Table> DELETABLE_TABLES = EnumSet.of(
@@ -109,6 +110,12 @@ public final class ReplicatedStore implements KeyValueStore {
     /** Replaces the default for {@code table}, which is {@link Conflict#preferred}. */
     public void setResolver(Table table, Conflict.Resolver resolver) {
         resolvers.put(table, resolver);
+    }
+
+    /** Uses {@code resolver} for the rows of {@code table} whose key passes {@code selectsKey}, and the earlier one for the others. */
+    public void addResolver(Table table, Predicate<byte[]> selectsKey, Conflict.Resolver resolver) {
+        Conflict.Resolver earlier = resolvers.getOrDefault(table, Conflict::preferred);
+        setResolver(table, conflict -> (selectsKey.test(conflict.key()) ? resolver : earlier).resolveConflict(conflict));
     }
 
     /** Returns whether the log has any version of the row {@code key}, without reading its value. */

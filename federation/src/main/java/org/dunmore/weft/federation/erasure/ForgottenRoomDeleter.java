@@ -120,7 +120,7 @@ public final class ForgottenRoomDeleter {
     /** Unlike a use of the room, these conditions do not restart its timer. A lost row may show that the room is in use. */
     private boolean mayReceiveEvents(Room room) {
         return gateway.hasPendingEvents(room.getId())
-                || gateway.getServerLog().mayLackRows()
+                || gateway.getServerLog().mayRowsReturn()
                 || !gateway.getRecovery().isReady(room.getId())
                 || gateway.getRecovery().mayLackEvents(room.getId());
     }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
+import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -357,6 +358,11 @@ public final class PeerManager {
                 context.settings().site().isEmpty() ? sites.getOwnSiteName() : "",
                 duplicateKeys.describeRun(connection.getPeer()),
                 Release.CURRENT));
+    }
+
+    /** Returns whether there is a seed, and the server at each seed's address passes {@code predicate}. */
+    public boolean matchesAllSeeds(Predicate<Peer> predicate) {
+        return seeds.matchesAllSeeds(predicate);
     }
 
     /** Returns whether the first dial of a seed has neither completed nor failed. */

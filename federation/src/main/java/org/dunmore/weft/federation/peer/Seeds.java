@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
+import java.util.function.Predicate;
 import java.util.Collection;
 import java.util.List;
 import org.dunmore.weft.federation.NodeSettings;
@@ -78,6 +79,11 @@ final class Seeds {
 
     boolean isSeed(Peer peer) {
         return seeds.stream().anyMatch(seed -> seed.peer.equals(peer));
+    }
+
+    /** Returns whether there is a seed, and the server at each seed's address passes {@code predicate}. */
+    boolean matchesAllSeeds(Predicate<Peer> predicate) {
+        return !seeds.isEmpty() && seeds.stream().allMatch(seed -> predicate.test(seed.peer));
     }
 
     /** Returns whether the first dial of a seed has neither completed nor failed. */

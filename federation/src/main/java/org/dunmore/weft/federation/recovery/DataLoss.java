@@ -49,6 +49,7 @@ public record DataLoss(Cause cause, long wallMillis) {
     /** Also discards the progress of an earlier recovery, which a backup may hold. */
     public void writeTo(KeyValueStore store) {
         UncomparedPeers.deleteFrom(store);
+        LostDirectory.deleteIfKept(store);
         store.put(
                 Table.DATA_LOSS.createKey(),
                 new ByteWriter(32)

@@ -85,6 +85,9 @@ public final class RoomRecovery implements RecoveryGate {
 
         boolean isDialingUnknownSeed();
 
+        /** Returns whether there is a seed, and the server at each seed's address passes {@code predicate}. */
+        boolean matchesAllSeeds(Predicate<Peer> predicate);
+
         boolean isStorageAvailable();
 
         boolean isReceivingLargeGap();
@@ -97,6 +100,7 @@ public final class RoomRecovery implements RecoveryGate {
     private final Network network;
     private final RoomCompleteness completeness;
     private final UncomparedPeers uncomparedPeers;
+    private final LostDirectory lostDirectory;
     private final RoomLister lister;
     private final LongestRoundTrip longestRoundTrip;
     private final TransactionBackup transactions;
@@ -163,9 +167,11 @@ public final class RoomRecovery implements RecoveryGate {
                 network.getPeers().stream().allMatch(peer -> peer.getName().equals(context.getServerName()));
         boolean hasSeeds =
                 !context.settings().addresses().containsAll(context.settings().seeds());
-        dependsOnSeeds = startedWithoutPeers
-                && ((hasSeeds && (lossSuspected || context.rooms().getRooms().isEmpty()))
-                        || (dataLoss != null && dataLoss.cause() == DataLoss.Cause.EMPTY_DIRECTORY));
+        lostDirectory = new LostDirectory(context.store(), dataLoss, !startedWithoutPeers);
+        dependsOnSeeds = lostDirectory.isLost()
+                || (startedWithoutPeers
+                        && hasSeeds
+                        && (lossSuspected || context.rooms().getRooms().isEmpty()));
         completeness = new RoomCompleteness(context.rooms());
         context.rooms().addDeletionListener(room -> {
             completeness.removeRoom(room.getId());
@@ -259,7 +265,7 @@ public final class RoomRecovery implements RecoveryGate {
         return roomId == null
                 ? completeness.getIncompleteCount() > 0 || awaitsPeerComparison()
                 : completeness.isIncomplete(roomId)
-                        || (!authoredEvents.containsCreateEvent(roomId) && awaitsPeerComparison());
+                        || (!authoredEvents.containsCreateEvent(roomId) && awaitsHolder(roomId));
     }
 
     @Override
@@ -320,6 +326,15 @@ public final class RoomRecovery implements RecoveryGate {
     /** Makes the comparison cover every server, and wait as long as it progresses, on a sign of a loss that is no proof. */
     public void suspectLoss() {
         uncomparedPeers.startComparison();
+        resumeComparison();
+    }
+
+    /** Returns whether the wait has ended, and what {@code peer} returns is part of the loss for which it did. */
+    public boolean isAcceptedLoss(Peer peer) {
+        return uncomparedPeers.isAcceptedLoss(peer);
+    }
+
+    private void resumeComparison() {
         if (!lossSuspected) {
             lossSuspected = true;
             lastContactMillis = scheduler.getNow();
@@ -362,10 +377,15 @@ public final class RoomRecovery implements RecoveryGate {
     }
 
     /** Returns whether the directory may lack servers that this disk once knew. */
-    public boolean awaitsDirectory() {
+    public boolean mayLackServers() {
+        return lostDirectory.isLost() || awaitsDirectory();
+    }
+
+    /** The same for the comparison of rooms, which also accepts the directory of a bundle. */
+    private boolean awaitsDirectory() {
         return (dependsOnSeeds
                         && !hasBundleComparison
-                        && !hasAnyList()
+                        && (lostDirectory.isLost() || !hasAnyList())
                         && getUptimeMillis() < UncomparedPeers.TIMEOUT.toMillis())
                 || (uncomparedPeers.isActive() && scheduler.getNow() < directoryDeadlineMillis);
     }
@@ -414,6 +434,10 @@ public final class RoomRecovery implements RecoveryGate {
             case RoomList page -> {
                 if (page.knownForMillis() > getUptimeMillis() && startedWithoutPeers && !hasAnyList()) {
                     suspectLoss();
+                }
+                // A peer that an earlier run has compared may know this server only from that run.
+                if (page.knownForMillis() > getUptimeMillis() && !uncomparedPeers.isCompared(peer)) {
+                    lostDirectory.endWait();
                 }
                 if (!hasListed(peer)) {
                     directoryDeadlineMillis =
@@ -508,7 +532,12 @@ public final class RoomRecovery implements RecoveryGate {
                     ? dataLoss
                     : new DataLoss(DataLoss.Cause.MISSING_OWN_EVENTS, scheduler.getWallMillis());
             dataLoss.writeTo(context.store());
-            suspectLoss();
+            if (isAcceptedLoss(holder)) {
+                uncomparedPeers.forceTimeout();
+                resumeComparison();
+            } else {
+                suspectLoss();
+            }
         } else if (!waiting) {
             sweep.resumeSweep();
             alarm.wakeNow();
@@ -555,6 +584,9 @@ public final class RoomRecovery implements RecoveryGate {
                 (waiting || awaitsStorage) && !network.isStorageAvailable() && completeness.getIncompleteCount() > 0;
         serving |= !waiting;
         if (uncomparedPeers.isActive()) {
+            if (uncomparedPeers.hasTimedOut() || network.matchesAllSeeds(this::hasListed)) {
+                lostDirectory.endWait();
+            }
             recordComparedPeers();
             if (!waiting) {
                 repeatComparisons(now);
@@ -629,6 +661,13 @@ public final class RoomRecovery implements RecoveryGate {
     private boolean awaitsPeerComparison() {
         return !uncomparedPeers.hasTimedOut()
                 && (awaitsDirectory() || uncomparedPeers.streamPeers().anyMatch(mayHoldEvents));
+    }
+
+    /** No stored row names the members of a room that is not held, so any server may be one. */
+    private boolean awaitsHolder(RoomId roomId) {
+        return context.rooms().findRoom(roomId) == null
+                ? !uncomparedPeers.hasTimedOut() && hasUncomparedPeer()
+                : awaitsPeerComparison();
     }
 
     private boolean hasUncomparedPeer() {

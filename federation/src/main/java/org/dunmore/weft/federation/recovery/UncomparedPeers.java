@@ -28,6 +28,9 @@ final class UncomparedPeers {
     private final RoomRecovery.Network network;
     private final Set<Long> comparedNameHashes = new LinkedHashSet<>();
 
+    /** The servers that an earlier run compared. Only a start can roll the disk back, so any other one holds no later loss. */
+    private final Set<Long> earlierNameHashes = new LinkedHashSet<>();
+
     /** A random number that identifies the loss. Null if no comparison is in progress. */
     private @Nullable Long lossId;
 
@@ -46,6 +49,9 @@ final class UncomparedPeers {
             startMillis = context.scheduler().getNow() - in.readLong();
             while (in.getRemaining() > 0) {
                 comparedNameHashes.add(in.readLong());
+            }
+            if (hasTimedOut()) {
+                earlierNameHashes.addAll(comparedNameHashes);
             }
         }
     }
@@ -67,9 +73,18 @@ final class UncomparedPeers {
         return isActive() && context.scheduler().getNow() - startMillis >= TIMEOUT.toMillis();
     }
 
+    /** Returns whether the wait has ended, and what {@code peer} returns is part of the loss for which it did. */
+    boolean isAcceptedLoss(Peer peer) {
+        return hasTimedOut() && !earlierNameHashes.contains(peer.getNameHash());
+    }
+
+    boolean isCompared(Peer peer) {
+        return comparedNameHashes.contains(peer.getNameHash());
+    }
+
     boolean containsPeer(Peer peer) {
         return isActive()
-                && !comparedNameHashes.contains(peer.getNameHash())
+                && !isCompared(peer)
                 && !peer.getName().equals(context.getServerName())
                 && network.hasCurrentKey(peer);
     }
@@ -83,6 +98,7 @@ final class UncomparedPeers {
         lossId = (long) (context.scheduler().drawFraction() * Long.MAX_VALUE);
         startMillis = context.scheduler().getNow();
         comparedNameHashes.clear();
+        earlierNameHashes.clear();
         nextSaveMillis = startMillis;
         saveIfDue();
     }

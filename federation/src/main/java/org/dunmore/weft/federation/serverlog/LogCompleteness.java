@@ -17,9 +17,10 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored progress of the server log's return after a known or suspected loss. The log is incomplete until every
+ * The stored progress of the server log's return after a known or suspected loss. The first stage lasts until every
  * unrevoked replica of the merged roster has returned its copy. If the roster has no complete replica, or one of those
- * holds no copy, any server may hold the latest one, and so every server of the directory must answer.
+ * holds no copy, it lasts until every server of the directory has answered. The second stage always does, because any
+ * server can have become a replica in a split from the others.
  */
 final class LogCompleteness {
     private static final byte[] KEY = Table.DATA_LOSS.createKey(3);
@@ -54,7 +55,7 @@ final class LogCompleteness {
         }
     }
 
-    /** Returns whether {@link #recordComplete} has not been called since the latest loss. */
+    /** Returns whether the first stage after the latest loss continues. */
     boolean isIncomplete() {
         return recovery.findLossId() != null && !(complete && isCurrent());
     }
@@ -63,17 +64,34 @@ final class LogCompleteness {
     boolean hasAllAnswers() {
         return recovery.hasTimedOut()
                 || (isCurrent()
-                        && (trustsRoster() || !recovery.awaitsDirectory())
+                        && (trustsRoster() || !recovery.mayLackServers())
                         && streamAwaitedNames().findAny().isEmpty());
     }
 
+    /** Returns whether the second stage continues. */
+    boolean awaitsAnyServer() {
+        return recovery.findLossId() != null
+                && !recovery.hasTimedOut()
+                && (!isCurrent()
+                        || recovery.mayLackServers()
+                        || streamUnansweredNames(true).findAny().isPresent());
+    }
+
+    /** Returns the servers that either stage awaits. */
+    List<String> listUnansweredNames() {
+        return awaitsAnyServer()
+                ? streamUnansweredNames(true).distinct().sorted().toList()
+                : List.of();
+    }
+
+    /** Returns the servers that the first stage awaits. */
     List<String> listAwaitedNames() {
         return isIncomplete() && !recovery.hasTimedOut()
                 ? streamAwaitedNames().distinct().sorted().toList()
                 : List.of();
     }
 
-    /** Stores the answers of {@code replicas}. Call it only while {@link #isIncomplete}. */
+    /** Stores the answers of {@code replicas}. Call it only while the recovery has a loss ID. */
     void recordAnswers(Iterable<Replica> replicas) {
         if (!isCurrent()) {
             // A server that held no log may since have received an incomplete one.
@@ -89,8 +107,9 @@ final class LogCompleteness {
         storeProgress();
     }
 
-    void recordComplete() {
-        complete = true;
+    /** Sets whether the first stage has ended. */
+    void setComplete(boolean value) {
+        complete = value;
         storeProgress();
     }
 
@@ -106,7 +125,11 @@ final class LogCompleteness {
     }
 
     private Stream<String> streamAwaitedNames() {
-        Stream<String> otherNames = trustsRoster()
+        return streamUnansweredNames(!trustsRoster());
+    }
+
+    private Stream<String> streamUnansweredNames(boolean includesDirectory) {
+        Stream<String> otherNames = !includesDirectory
                 ? Stream.empty()
                 : directory.getPeers().stream()
                         .map(Peer::getName)

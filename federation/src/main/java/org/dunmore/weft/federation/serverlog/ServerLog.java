@@ -94,6 +94,9 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     /** Whether the {@link #completionListeners} have run since {@link #mayLackRows} last held. */
     private boolean hasReportedCompletion;
 
+    /** The same for {@link #mayRowsReturn}. */
+    private boolean hasReportedAllAnswers;
+
     private boolean mergingInbox;
     private long firstDeliveryMillis = Scheduler.NEVER;
     private long nextSelectionMillis = Scheduler.DISTANT_PAST;
@@ -127,7 +130,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     public void startReplication() {
         started = true;
         store.getIndex().setChangeListener(this::handleChange);
-        recovery.setServerLogPredicates(this::isReturning, this::mayLackRows);
+        recovery.setServerLogPredicates(this::isReturning, this::mayRowsReturn);
         recovery.setHolderPredicate(peer -> roomServers.mayContainName(peer.getName()) || mayLackRows());
         recovery.setLossListener(alarm::wakeNow);
         store.setLossPredicate(() -> recovery.isLossSuspected() && !isVerified());
@@ -167,8 +170,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                         .toList(),
                 store.hasRecoveryKey(),
                 lockedLogs.listGenerations(),
-                !mayLackRows(),
-                completeness.listAwaitedNames(),
+                !mayRowsReturn(),
+                completeness.listUnansweredNames(),
                 selector.listUnsupportedNames());
     }
 
@@ -202,13 +205,18 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     }
 
     @Override
+    public boolean mayRowsReturn() {
+        return mayLackRows() || completeness.awaitsAnyServer();
+    }
+
+    @Override
     public void addCompletionListener(Runnable listener) {
         completionListeners.add(listener);
     }
 
     @Override
     public boolean isVerified() {
-        return recovered && !mayLackRows() && !recovery.mayLackEvents(null);
+        return recovered && !mayRowsReturn() && !recovery.mayLackEvents(null);
     }
 
     @Override
@@ -387,12 +395,12 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 recovery.isLossSuspected()
                         && (startedEmpty || recovery.getStatus().dataLoss() != null),
                 isVerified() && !uploadBudget.areUploadsReturning());
-        alarm.wakeAfter(busy || !hasReportedCompletion ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
+        alarm.wakeAfter(busy || !hasReportedAllAnswers ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
     }
 
     /** The comparison of rooms dials the servers that it awaits, but it accepts a bundle, which carries no log. */
     private void contactAwaitedPeers() {
-        for (String name : completeness.listAwaitedNames()) {
+        for (String name : completeness.listUnansweredNames()) {
             Peer peer = peers.getDirectory().findPeer(name);
             if (peer != null && peer.isConnected()) {
                 openReplica(peer);
@@ -403,15 +411,16 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     }
 
     private void updateCompleteness() {
-        if (completeness.isIncomplete()) {
+        if (completeness.isIncomplete() || completeness.awaitsAnyServer()) {
             completeness.recordAnswers(replicas.values());
             if (!mayLackRows()) {
-                completeness.recordComplete();
+                completeness.setComplete(true);
             }
         }
-        boolean isReportDue = !hasReportedCompletion;
+        boolean isReportDue = (!hasReportedCompletion && !mayLackRows()) || (!hasReportedAllAnswers && !mayRowsReturn());
         hasReportedCompletion = !mayLackRows();
-        if (isReportDue && hasReportedCompletion) {
+        hasReportedAllAnswers = !mayRowsReturn();
+        if (isReportDue) {
             completionListeners.forEach(Runnable::run);
         }
     }
@@ -478,7 +487,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             firstDeliveryMillis = Math.min(firstDeliveryMillis, scheduler.getNow());
             // A chunk may be one that this server has deleted. Its import shows whether events were lost.
             if (!LogRecord.isChunk(record.key()) && !completeness.isIncomplete()) {
-                recovery.suspectLoss();
+                if (recovery.isAcceptedLoss(source)) {
+                    completeness.setComplete(false);
+                } else {
+                    recovery.suspectLoss();
+                }
             }
             return true;
         }

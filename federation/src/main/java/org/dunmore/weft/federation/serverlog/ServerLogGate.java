@@ -15,7 +15,17 @@ public interface ServerLogGate {
      */
     boolean mayLackRows();
 
-    /** Registers a callback for each end of {@link #mayLackRows}. It also runs once after a start at which that is false. */
+    /**
+     * Like {@link #mayLackRows}, but true until every server has answered, because any of them can have become a replica in
+     * a split from the known ones. One dead server prolongs it, so only what cannot be undone waits for it: assigning a user
+     * ID, ending a login, replacing a key without the password, and deleting a room.
+     */
+    boolean mayRowsReturn();
+
+    /**
+     * Registers a callback for each end of {@link #mayLackRows} or {@link #mayRowsReturn}. It also runs once after a start at
+     * which the former is false.
+     */
     void addCompletionListener(Runnable listener);
 
     /** Returns whether this disk has been compared with a complete replica since the start, and nothing can still return. */

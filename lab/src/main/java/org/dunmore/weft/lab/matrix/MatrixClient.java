@@ -58,12 +58,12 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
         return new MatrixClient(other, userId, accessToken);
     }
 
-    /** Returns whether the server knows the access token. It answers 503 for an unknown one that a replica may still return. */
+    /** Returns whether the server knows the access token. It fails with status 503 while the login may still return. */
     public CompletableFuture<Boolean> checkLogin() {
         return getBytes("/account/whoami")
                 .thenApply(_ -> true)
                 .exceptionallyCompose(failure ->
-                        HttpStatusException.getStatus(failure) == 401 || HttpStatusException.getStatus(failure) == 503
+                        HttpStatusException.getStatus(failure) == 401
                                 ? CompletableFuture.completedFuture(false)
                                 : CompletableFuture.failedFuture(failure));
     }

@@ -1,5 +1,9 @@
 package org.dunmore.weft.lab.scenario;
 
+import org.dunmore.weft.lab.matrix.HttpStatusException;
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletionException;
+import java.time.Duration;
 import static org.dunmore.weft.lab.scenario.RunContext.convertToSeconds;
 
 import java.io.IOException;
@@ -52,6 +56,9 @@ final class StepExecutor {
             LatencyRecorder latencies,
             GapMeter gapMeter,
             PendingAttachments attachments) {}
+
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration LOGIN_POLL_INTERVAL = Duration.ofMillis(200);
 
     /** The start of the next await's clock. */
     private record HealClock(long startMicros, UsageMeter meter) {}
@@ -372,14 +379,38 @@ final class StepExecutor {
                 .toList();
         Tasks.processItems(candidates, Integer.MAX_VALUE, server -> {
             Accounts accounts = context.accounts();
+            Topology started = topology.withKilled(servers, false);
+            boolean reachesAll = IntStream.range(0, context.scenario().population().serverCount())
+                    .allMatch(other -> other == server || started.isLinked(server, other));
             for (int user : context.scenario().population().listUsersOf(server)) {
-                if (!accounts.getClient(user).checkLogin().join()) {
+                if (!awaitLogin(accounts.getClient(user), reachesAll)) {
                     String password = UUID.randomUUID().toString();
                     context.admin().setPassword(accounts.getServer(server), Accounts.getUsername(user), password);
                     accounts.logInUser(user, password);
                 }
             }
         });
+    }
+
+    /**
+     * Returns whether the server knows the login of {@code client}. Status 503 counts as a lost login only if a fault
+     * separates the server from another one. With {@code reachesAll}, it must end within the timeout.
+     */
+    private static boolean awaitLogin(MatrixClient client, boolean reachesAll) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + LOGIN_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return client.checkLogin().join();
+            } catch (CompletionException e) {
+                if (HttpStatusException.getStatus(e) != 503 || System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+                if (!reachesAll) {
+                    return false;
+                }
+                Thread.sleep(LOGIN_POLL_INTERVAL);
+            }
+        }
     }
 
     private void changeTopology(Topology next, boolean addsDrops) throws IOException {

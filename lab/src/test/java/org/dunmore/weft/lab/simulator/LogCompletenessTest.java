@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 6 loses its disk. Three of the six others are its replicas. */
 @Tag("slow")
@@ -130,9 +129,6 @@ class LogCompletenessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the old copy's roster names no later replica, so no other server is awaited",
-            withExceptions = AssertionError.class)
     void replacedReplicasDoNotCompleteTheLog() {
         List<SimulatedServer> replaced = owner.listHolders();
         replaced.forEach(SimulatedServer::cutPower);
@@ -146,7 +142,55 @@ class LogCompletenessTest {
         simulation.runFor(120_000);
         assertThat(owner.readRows()).isEqualTo(Map.of(0, "first"));
 
-        assertThat(owner.getLog().mayLackRows()).as("mayLackRows").isTrue();
+        assertThat(owner.getLog().mayRowsReturn()).as("mayRowsReturn").isTrue();
+    }
+
+    @Test
+    void secondStageEndsWhenADeadServerThatIsNoReplicaAnswers() {
+        List<SimulatedServer> holders = owner.listHolders();
+        SimulatedServer dead = others.reversed().stream()
+                .filter(other -> !holders.contains(other))
+                .findFirst()
+                .orElseThrow();
+        dead.cutPower();
+        owner.restartServer(SimulatedServer::wipeDisk);
+        awaitCompleteLog();
+        owner.restartServer(_ -> {});
+        simulation.runFor(30_000);
+
+        assertThat(owner.getLog().mayLackRows()).isFalse();
+        assertThat(owner.getLog().getStatus().awaitedServerNames()).containsExactly(dead.getName());
+
+        dead.start();
+        simulation.runUntil(
+                () -> !owner.getLog().mayRowsReturn(),
+                90_000,
+                () -> "status: " + owner.getLog().getStatus());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dataThatReturnsAfterAnAcceptedLossRestartsNoWait(boolean restarts) {
+        List<SimulatedServer> holders = owner.listHolders();
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        owner.putRows(0, 1, "second");
+        simulation.createRoom(List.of(server, holders.getLast()));
+        simulation.runFor(10_000);
+        holders.getFirst().cutPower();
+        simulation.getNetwork().isolateServer(server);
+        owner.restartServer(_ -> server.restoreBackup(backup));
+        server.getProcess().runTask(server.getNode().getRecovery()::acceptLoss);
+        simulation.runFor(30_000);
+        if (restarts) {
+            owner.restartServer(_ -> {});
+        }
+
+        simulation.getNetwork().healNetwork();
+        simulation.runFor(120_000);
+
+        assertThat(owner.readRows()).isEqualTo(Map.of(0, "second"));
+        assertThat(owner.readRoomTips()).hasSize(1);
+        assertThat(owner.getLog().mayRowsReturn()).isFalse();
     }
 
     private void awaitCompleteLog() {

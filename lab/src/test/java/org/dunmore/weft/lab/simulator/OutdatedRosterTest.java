@@ -7,7 +7,6 @@ import org.dunmore.weft.core.event.RoomId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 6 writes in a split from all its replicas. After a restore it reaches them, but not its neighbor in that split. */
 @Tag("slow")
@@ -41,7 +40,6 @@ class OutdatedRosterTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void roomThatWasFirstSharedInTheSplitIsNotDenied() {
         RoomId roomId = simulation.createRoom(List.of(neighbor, server));
 
@@ -51,7 +49,6 @@ class OutdatedRosterTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void replacedReplicasDoNotCompleteTheLog() {
         simulation.createRoom(List.of(neighbor, server));
         owner.putRows(1, 2, "second");
@@ -62,7 +59,7 @@ class OutdatedRosterTest {
 
         restoreWithoutNeighbor();
 
-        assertThat(owner.getLog().mayLackRows()).isTrue();
+        assertThat(owner.getLog().mayRowsReturn()).isTrue();
     }
 
     private void restoreWithoutNeighbor() {

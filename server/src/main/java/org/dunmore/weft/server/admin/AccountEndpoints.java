@@ -43,8 +43,18 @@ record AccountEndpoints(
                     if (isNew) {
                         profiles.initializeProfile(userId, profile);
                     }
-                    return Response.fromJson(Map.of("user_id", userId));
+                    return Response.fromJson(
+                            isNew && accounts.isRecoveringAccounts()
+                                    ? Map.of("user_id", userId, "warning", describeLostAccount(userId))
+                                    : Map.of("user_id", userId));
                 });
+    }
+
+    private String describeLostAccount(String userId) {
+        return "a lost account may have the ID " + userId + ". "
+                + (accounts.hasLostAllAccounts()
+                        ? "The new password then opens that account and its rooms, so give it only to their owner"
+                        : "It is locked if that returns, unless \"weft user reset-password\" confirms the same owner");
     }
 
     Response validateUser(Request request) {

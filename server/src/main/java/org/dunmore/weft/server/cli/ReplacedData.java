@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.cli;
 
+import org.dunmore.weft.federation.recovery.LostDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,6 +82,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         if (!failures.isEmpty()) {
             return formatWarning("a part of the previous data cannot be read (" + failures.getFirst() + ")");
         }
+        restored.applyWrites(target -> LostDirectory.copyState(source, target));
         if (!continues || replaced.mayLackWrites()) {
             return formatWarning(
                     "accounts, logins, tokens, revocations and uploads are kept from the previous data, but that may lack changes, because it is damaged,"

@@ -54,7 +54,7 @@ final class UserCommand {
         for (String username : usernames) {
             String password = choosePassword();
             try {
-                JsonNode response = client.post("/users", Map.of("username", username, "password", password));
+                JsonNode response = createUser(client, Map.of("username", username, "password", password));
                 printAccount(response.path("user_id").asString(), password);
             } catch (ConfigException e) {
                 spec.commandLine().getErr().println("weft: cannot add \"" + username + "\": " + e.getMessage());
@@ -136,7 +136,7 @@ final class UserCommand {
     private int importRow(JsonClient client, ValidatedRow row, boolean exists) {
         int exitStatus = 0;
         try {
-            client.post("/users", row.account);
+            createUser(client, row.account);
             spec.commandLine()
                     .getOut()
                     .println(
@@ -151,6 +151,14 @@ final class UserCommand {
             exitStatus = 1;
         }
         return exitStatus | joinRooms(client, row.userId, row.source.rooms(), false);
+    }
+
+    private JsonNode createUser(JsonClient client, Map<String, Object> account) {
+        JsonNode response = client.post("/users", account);
+        if (response.has("warning")) {
+            spec.commandLine().getErr().println("weft: " + response.get("warning").asString());
+        }
+        return response;
     }
 
     private static String describeFailure(UserTable.Row row, ConfigException failure) {

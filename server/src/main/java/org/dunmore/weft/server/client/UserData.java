@@ -72,6 +72,11 @@ record UserData(
     }
 
     @Override
+    public boolean mayLackFilter(String userId, String filterId) {
+        return filters.mayLackFilter(userId, filterId);
+    }
+
+    @Override
     public long getStreamPosition() {
         return stream.getValue();
     }

@@ -6,13 +6,11 @@ import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a dead disk, the directory of a server lacks its only replica, which is stopped. */
 @Tag("slow")
 class IncompleteDirectoryTest extends FederationFixture {
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void newNeighborDoesNotEndTheWaitForASeed() throws Exception {
         addSouth();
         awaitReplication("south");
@@ -26,7 +24,6 @@ class IncompleteDirectoryTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void backupFromBeforeTheFirstContactDoesNotEndTheWait() throws Exception {
         runOn("north", "backup", directory.resolve("backup"));
         federation.registerUser("north", "nurse");

@@ -105,6 +105,58 @@ class AccountMergeTest {
         assertThat(listValidTokens(oldToken, splitToken)).containsExactly(splitToken);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void accountThatIsAddedAfterARestoreReplacesALostOneOnlyAfterAReset(boolean isReset) {
+        ApiFixture.submitToLoop(() -> lost.api.getAccounts().createUser("doctor", LOST_PASSWORD))
+                .join();
+        ApiFixture.submitToLoop(() -> restored.api.getAccounts().createUser("doctor", SPLIT_PASSWORD))
+                .join();
+        if (isReset) {
+            ApiFixture.submitToLoop(() -> restored.api.getAccounts().resetPassword("doctor", SPLIT_PASSWORD))
+                    .join();
+        }
+        User newcomer = restored.toUser(restored.logIn("doctor", SPLIT_PASSWORD));
+
+        mergeLogs();
+
+        assertThat(newcomer.get("/account/whoami").status()).isEqualTo(isReset ? 200 : 401);
+        assertThat(restored.api.getAccounts().isLocked(newcomer.id)).isEqualTo(!isReset);
+    }
+
+    @Test
+    void loginWithTheDeviceIdOfAnEndedLoginInheritsNoKeys() {
+        TestDevice phone = new TestDevice(getUser(lost, oldToken));
+        restored = new ApiFixture(lost, new MemoryStore());
+        createUser(restored, SPLIT_PASSWORD);
+        mergeLogs();
+
+        User user = restored.toUser(restored.getAnonymousUser()
+                .post(
+                        "/login",
+                        "{'type':'m.login.password','user':'nurse','password':'%s','device_id':'%s'}"
+                                .formatted(SPLIT_PASSWORD, phone.id)));
+
+        assertThat(user.post("/keys/query", "{'device_keys':{'" + user.id + "':[]}}")
+                        .assertOk()
+                        .required("device_keys")
+                        .required(user.id))
+                .isEmpty();
+    }
+
+    @Test
+    void unknownLoginAndItsUserIdWaitForEveryServer() {
+        User doctor = lost.registerUser("doctor");
+        restored.gateway.mayRowsReturn = true;
+
+        assertThat(List.of(
+                        getUser(restored, doctor.accessToken).get("/account/whoami"),
+                        restored.logIn("doctor", OLD_PASSWORD),
+                        restored.getAnonymousUser()
+                                .post("/register", "{'username':'doctor','auth':{'type':'m.login.dummy'}}")))
+                .allSatisfy(reply -> reply.assertError(503, "ORG.DUNMORE.WEFT_CATCHING_UP"));
+    }
+
     @Test
     void strangerWithTheIdOfALostAccountWithoutRoomsIsLocked() {
         restored = new ApiFixture(lost, new MemoryStore());

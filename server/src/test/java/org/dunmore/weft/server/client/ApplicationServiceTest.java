@@ -33,7 +33,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class ApplicationServiceTest {
@@ -548,9 +547,6 @@ class ApplicationServiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "events wait for a lost alias only if their room names no user of the service",
-            withExceptions = AssertionError.class)
     void eventThatReturnsBeforeTheAliasOfARoomWithAFormerUserIsDelivered() throws InterruptedException {
         bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
         takeAcceptedAttempt();

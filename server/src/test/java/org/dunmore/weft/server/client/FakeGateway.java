@@ -60,6 +60,7 @@ final class FakeGateway implements RoomGateway {
     int syncedResponseCount;
     boolean logVerified = true;
     boolean mayLackRows;
+    boolean mayRowsReturn;
     boolean awaitsRecoveryKey;
     final Set<String> unverifiedFileIds = new HashSet<>();
     final List<Runnable> completionListeners = new ArrayList<>();
@@ -109,6 +110,7 @@ final class FakeGateway implements RoomGateway {
             server.addReplacedLog(source, server.store);
             LogInbox.mergeRecords(replicatedStore);
             mayLackRows = false;
+            mayRowsReturn = false;
             completionListeners.forEach(Runnable::run);
         });
     }
@@ -131,6 +133,11 @@ final class FakeGateway implements RoomGateway {
                 boolean hasLoss =
                         recovery.isLossSuspected() || recovery.getStatus().recovering();
                 return mayLackRows || (hasLoss && (recovery.mayLackEvents(null) || !recovery.isReady(null)));
+            }
+
+            @Override
+            public boolean mayRowsReturn() {
+                return mayRowsReturn || mayLackRows();
             }
 
             @Override

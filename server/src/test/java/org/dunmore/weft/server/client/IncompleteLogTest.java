@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that is restored from a backup with only the user amal, and whose server log has not returned. */
 @Timeout(120)
@@ -48,6 +47,24 @@ class IncompleteLogTest {
 
         assertThat(bo.readMessages()).containsExactly("b");
         assertThat(amal.readMessages()).containsExactly("a");
+    }
+
+    @Test
+    void messageForAllDevicesPrecedesLaterOnesOnADeviceThatReturnsEarly() {
+        ApiFixture restored = restoreBackup();
+        String body = "{'messages':{'@bo:a.test':{'*':{'text':'%s'}}}}";
+        amal.user.put("/sendToDevice/m.test/1", body.formatted("first")).assertOk();
+
+        ApiFixture.runOnLoop(() -> {
+            restored.addReplacedLog(lost.store, restored.store);
+            LogInbox.mergeRecords(restored.gateway.replicatedStore);
+        });
+        amal.user.put("/sendToDevice/m.test/2", body.formatted("second")).assertOk();
+
+        assertThat(bo.readMessages()).containsExactly("first", "second");
+        restored.gateway.returnRecords(restored, lost.store);
+        ApiFixture.awaitScheduledTasks(1);
+        assertThat(bo.readMessages()).isEmpty();
     }
 
     @Test
@@ -134,9 +151,6 @@ class IncompleteLogTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a server that has reached no replica lists the rooms that it has",
-            withExceptions = AssertionError.class)
     void roomListIsNotShortBeforeAnyReplicaHasAnswered() {
         String lostRoomId = amal.user.createRoom("{}");
         restoreBackup();

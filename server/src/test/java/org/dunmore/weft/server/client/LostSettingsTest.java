@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Base64;
@@ -9,7 +10,6 @@ import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A user's settings are later than the backup, and the restored server's log has not returned. */
 @Timeout(120)
@@ -22,7 +22,6 @@ class LostSettingsTest {
             .join();
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void newPushRuleKeepsTheLostRules() {
         String keywordPath = "/pushrules/global/content/cholera";
         requireSuccess(amal.put(keywordPath, "{'pattern':'cholera','actions':['notify']}"));
@@ -35,7 +34,34 @@ class LostSettingsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
+    void changesOfSingleSettingsMergeWithLostChangesAndDeletions() {
+        String tagsPath = "/user/" + amal.id + "/rooms/" + roomId + "/tags";
+        String directPath = "/user/" + amal.id + "/account_data/m.direct";
+        String profilePath = "/profile/" + amal.id;
+        List.of("u.changed", "u.deleted").forEach(tag -> amal.put(tagsPath + "/" + tag, "{}").assertOk());
+        amal.put(profilePath + "/displayname", "{'displayname':'Amal'}").assertOk();
+        ApiFixture restored = restoreBackup(lost.store);
+        amal.put(tagsPath + "/u.changed", "{'order':1}").assertOk();
+        amal.delete(tagsPath + "/u.deleted", "").assertOk();
+        List.of("u.lost", "u.unwanted").forEach(tag -> amal.put(tagsPath + "/" + tag, "{}").assertOk());
+        amal.put(directPath, "{'@bo:a.test':['!a']}").assertOk();
+        amal.put(profilePath + "/avatar_url", "{'avatar_url':'mxc://a.test/a'}").assertOk();
+        amal.put(profilePath + "/displayname", "{'displayname':'Lost'}").assertOk();
+
+        User user = getUser(restored);
+        user.put(tagsPath + "/u.new", "{}").assertOk();
+        user.delete(tagsPath + "/u.unwanted", "").assertOk();
+        user.put(directPath, "{'@cy:a.test':['!b']}").assertOk();
+        user.put(profilePath + "/displayname", "{'displayname':'Amal'}").assertOk();
+        ApiFixture.runOnLoop(restored::restartServer);
+        restored.gateway.returnRecords(restored, lost.store);
+
+        user.get(tagsPath).assertBody("{'tags':{'u.changed':{'order':1},'u.lost':{},'u.new':{}}}");
+        user.get(directPath).assertBody("{'@bo:a.test':['!a'],'@cy:a.test':['!b']}");
+        user.get(profilePath).assertBody("{'displayname':'Amal','avatar_url':'mxc://a.test/a'}");
+    }
+
+    @Test
     void lostAccountDataIsNotDenied() {
         String path = "/user/" + amal.id + "/account_data/m.secret_storage.default_key";
         requireSuccess(amal.put(path, "{'key':'first'}"));
@@ -44,7 +70,6 @@ class LostSettingsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void syncWithALostFilterIsNoClientError() {
         Reply reply = amal.post("/user/" + amal.id + "/filter", "{'room':{'timeline':{'limit':20}}}");
         requireSuccess(reply);
@@ -56,7 +81,6 @@ class LostSettingsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void accessTokenAloneReplacesNoLostMasterKey() {
         requireSuccess(uploadMasterKey(amal, 1));
 
@@ -85,10 +109,17 @@ class LostSettingsTest {
     }
 
     private ApiFixture restoreBackup() {
+        return restoreBackup(backup);
+    }
+
+    private ApiFixture restoreBackup(MemoryStore data) {
         ApiFixture restored = ApiFixture.submitToLoop(
-                        () -> CompletableFuture.completedFuture(new ApiFixture(lost, backup)))
+                        () -> CompletableFuture.completedFuture(new ApiFixture(lost, data)))
                 .join();
-        ApiFixture.runOnLoop(() -> restored.gateway.mayLackRows = true);
+        ApiFixture.runOnLoop(() -> {
+            restored.gateway.mayLackRows = true;
+            restored.gateway.replicatedStore.setLossPredicate(() -> true);
+        });
         return restored;
     }
 }

@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored server that no replica has answered must not report lost data as absent. */
 class LostUserDataTest {
@@ -17,7 +16,6 @@ class LostUserDataTest {
             .join();
 
     @Test
-    @ExpectedToFail(value = "account data is read from the local rows only", withExceptions = AssertionError.class)
     void lostAccountDataIsNotReportedAsAbsent() {
         String path = "/user/" + amal.id + "/account_data/org.example.settings";
         amal.put(path, "{'theme':'dark'}").assertOk();

@@ -7,7 +7,6 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -16,9 +15,6 @@ class SecondUpgradeLoginTest {
     private final ApiFixture server = new ApiFixture("camp.test");
 
     @Test
-    @ExpectedToFail(
-            value = "data format 6 resets a password without a new login epoch",
-            withExceptions = AssertionFailedError.class)
     void passwordResetOfTheEarlierReleaseEndsALoginOfTheFirstUpgrade() {
         server.getAnonymousUser()
                 .post("/register", "{'username':'nurse','password':'old password','auth':{'type':'m.login.dummy'}}")
@@ -39,6 +35,22 @@ class SecondUpgradeLoginTest {
         secondUpgrade.new User(phone.id, phone.accessToken)
                 .get("/account/whoami")
                 .assertError(401, "M_UNKNOWN_TOKEN");
+    }
+
+    @Test
+    void firstPasswordChangeAfterAnUpgradeKeepsItsOwnLogin() {
+        server.getAnonymousUser()
+                .post("/register", "{'username':'nurse','password':'old password','auth':{'type':'m.login.dummy'}}")
+                .assertOk();
+        ApiFixture upgraded = new ApiFixture(server, convertToFormat6(server));
+        User phone = upgraded.toUser(upgraded.logIn("nurse", "old password"));
+
+        phone.post(
+                        "/account/password",
+                        "{'new_password':'new password','auth':{'type':'m.login.password','password':'old password'}}")
+                .assertOk();
+
+        phone.get("/account/whoami").assertOk();
     }
 
     /** Returns a copy of the data without the server log and the accounts' login epochs. */

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.account;
 
+import java.util.function.Predicate;
+import org.dunmore.weft.federation.recovery.DataLoss;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -52,6 +54,7 @@ public final class Accounts {
     private final Set<String> temporaryPasswordUserIds = new TreeSet<>();
     private final UnverifiedAccounts unverifiedAccounts;
 
+    private final boolean startedWithoutAccounts;
     private Runnable deactivationListener = () -> {};
 
     public Accounts(ServerContext context, Devices devices) {
@@ -65,6 +68,7 @@ public final class Accounts {
         listServices()
                 .forEach(service -> statesByUser.put(service.getSenderId(context.serverName()), AccountState.ACTIVE));
         accounts.forEachLocal(this::cacheAccount);
+        startedWithoutAccounts = statesByUser.keySet().stream().noneMatch(accounts::containsLocal);
         accounts.setResolver(AccountMerge::mergeAccounts);
         accounts.addReturnListener(key -> handleReturnedAccount(key[0]));
         context.rooms().addReturnedEventListener(EventTypes.MEMBER, this::handleReturnedEvent);
@@ -119,11 +123,32 @@ public final class Accounts {
         requireUnreserved(userId, null);
         requireUnused(userId);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenApply(passwordHash -> {
+            boolean replacesLostAccount = hasLostAllAccounts();
             insertUser(
-                    AccountMerge.addGrant(createAccount(userId), devices.getLogId()),
+                    replacesLostAccount
+                            ? AccountMerge.addGrant(createAccount(userId), devices.getLogId())
+                            : createAccount(userId).put(AccountMerge.GRANT_LOG_ID, devices.getLogId()),
                     isTemporary ? passwordHash.put(TEMPORARY, true) : passwordHash);
+            if (!replacesLostAccount && isRecoveringAccounts()) {
+                unverifiedAccounts.recordRegistration(userId);
+            }
             return userId;
         });
+    }
+
+    /** Returns whether a known loss may have removed accounts that can still return. */
+    public boolean isRecoveringAccounts() {
+        return context.gateway().getRecovery().isLossSuspected()
+                && context.gateway().getServerLog().mayRowsReturn();
+    }
+
+    /**
+     * The operator of an empty disk creates the former users again. On any other disk a free user ID looks unused, so its new
+     * account is another person's, and is locked if a lost one returns.
+     */
+    public boolean hasLostAllAccounts() {
+        DataLoss dataLoss = context.gateway().getRecovery().getStatus().dataLoss();
+        return startedWithoutAccounts || (dataLoss != null && dataLoss.cause() == DataLoss.Cause.EMPTY_DIRECTORY);
     }
 
     /** Throws what {@link #createUser} would for these values, unless the cause is an existing account. Returns the user ID. */
@@ -377,13 +402,14 @@ public final class Accounts {
         }
     }
 
-    /** Fails if the password is replaced while the hash is computed, so that a user cannot undo an operator's reset. */
-    CompletableFuture<Void> changePassword(String userId, String password) {
+    /** Also ends the logins whose device ID fails {@code keepsDevice}. Fails if the password is replaced while the hash is computed, so that a user cannot undo an operator's reset. */
+    CompletableFuture<Void> changePassword(String userId, String password, Predicate<String> keepsDevice) {
         JsonNode oldHash = findPasswordHash(userId);
         return hashPassword(userId, password).thenAccept(newHash -> {
             if (!Objects.equals(oldHash, findPasswordHash(userId))) {
                 throw MatrixException.createForbiddenError("another request has changed the password");
             }
+            devices.startLoginEpoch(userId, keepsDevice);
             storeAccount(getAccount(userId), newHash);
         });
     }

@@ -38,6 +38,9 @@ public final class Devices {
     private static final String LOGIN_EPOCH = "login_epoch";
     private static final int LOGIN_EPOCH_BYTES = 8;
 
+    /** Binds a login to the password of an account without an epoch, which data format 6 replaces without starting one. */
+    private static final String PASSWORD_DIGEST = "password_digest";
+
     /** Device numbers identify transactions. They are random, so that a restored server repeats none. */
     static final long DEVICE_NUMBER_BOUND = 1L << 56;
 
@@ -132,7 +135,7 @@ public final class Devices {
 
     /** A client discards its session and its local data after a 401, so a login that can still return gets a 503. */
     private MatrixException createTokenError(boolean mayResultFromLoss) {
-        return mayResultFromLoss && serverLog.mayLackRows()
+        return mayResultFromLoss && serverLog.mayRowsReturn()
                 ? ClientErrors.createCatchingUpError("logins", "retry later, or log in again")
                 : new MatrixException(401, "M_UNKNOWN_TOKEN", "the access token is not valid");
     }
@@ -141,7 +144,14 @@ public final class Devices {
         return account != null
                 && AccountState.readFrom(account) == AccountState.ACTIVE
                 && !account.has(AccountMerge.LOCKED)
-                && getLoginEpoch(account).equals(getLoginEpoch(device));
+                && getLoginEpoch(account).equals(getLoginEpoch(device))
+                && (account.has(LOGIN_EPOCH)
+                        || !device.has(PASSWORD_DIGEST)
+                        || device.get(PASSWORD_DIGEST).stringValue().equals(getPasswordDigest(account)));
+    }
+
+    private static String getPasswordDigest(ObjectNode account) {
+        return Secrets.hashToken(account.path(AccountMerge.PASSWORD_HASH).toString());
     }
 
     /** Issues a token, which replaces that of an existing device, and returns the body of a login response. */
@@ -151,10 +161,16 @@ public final class Devices {
         long loginNumber =
                 1 + existing.stream().mapToLong(Devices::getLoginNumber).max().orElse(0);
         ObjectNode device = devices.findLocal(userId, deviceId);
-        if (device != null) {
+        ObjectNode account = requireNonNull(accounts.findLocal(userId));
+        if (device != null && isValid(device, account)) {
             revokeToken(device);
         } else {
-            deleteOldestDeviceIfFull(userId, existing);
+            // A merge ends a login without deleting its keys, messages and pushers, which the new login must not inherit.
+            if (device != null) {
+                deleteDevice(userId, deviceId);
+            } else {
+                deleteOldestDeviceIfFull(userId, existing);
+            }
             device = JsonFields.createObject()
                     .put("device_id", deviceId)
                     .put("number", random.nextLong(DEVICE_NUMBER_BOUND))
@@ -162,7 +178,10 @@ public final class Devices {
         }
         String accessToken = Secrets.createToken(TOKEN_BYTES);
         String tokenHash = Secrets.hashToken(accessToken);
-        device.put(LOGIN_EPOCH, getLoginEpoch(requireNonNull(accounts.findLocal(userId))));
+        device.put(LOGIN_EPOCH, getLoginEpoch(account));
+        if (!account.has(LOGIN_EPOCH)) {
+            device.put(PASSWORD_DIGEST, getPasswordDigest(account));
+        }
         devices.put(device.put("token_hash", tokenHash).put("login_number", loginNumber), userId, deviceId);
         ObjectNode identity = JsonFields.createObject().put("user_id", userId).put("device_id", deviceId);
         tokens.put(identity.deepCopy().set("number", device.get("number")), tokenHash);
@@ -205,6 +224,11 @@ public final class Devices {
         return devices.isUnknown(userId, deviceId);
     }
 
+    /** Like {@link #mayLackDevice}, but also true while a server that is no known replica can return the device. */
+    public boolean mayDeviceReturn(String userId, String deviceId) {
+        return devices.mayReturn(userId, deviceId);
+    }
+
     /** Returns whether this disk records the end of the device's login, as opposed to knowing nothing of it. */
     public boolean isLoggedOut(String userId, String deviceId) {
         ObjectNode device = devices.findLocal(userId, deviceId);
@@ -218,7 +242,7 @@ public final class Devices {
 
     /** Deletes a device that lacks a row, unless the server log can still return that. Returns the error for its request. */
     public MatrixException endIncompleteLogin(Session session, String reason) {
-        if (serverLog.mayLackRows()) {
+        if (serverLog.mayRowsReturn()) {
             return createTokenError(true);
         }
         deleteDevice(session.userId(), session.deviceId());
@@ -296,7 +320,7 @@ public final class Devices {
     }
 
     private ObjectNode getStoredDevice(String userId, String deviceId) {
-        ObjectNode device = devices.findLocal(userId, deviceId);
+        ObjectNode device = devices.findOrRetry(userId, deviceId);
         if (device == null || !isValid(device, accounts.findLocal(userId))) {
             throw MatrixException.createNotFoundError("the user has no device with this ID");
         }

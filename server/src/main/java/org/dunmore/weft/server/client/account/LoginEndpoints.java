@@ -138,7 +138,7 @@ public final class LoginEndpoints {
                 .thenApply(matches -> {
                     if (!matches
                             && accounts.isAbsentOrWithheld(userId)
-                            && context.gateway().getServerLog().mayLackRows()) {
+                            && context.gateway().getServerLog().mayRowsReturn()) {
                         throw ClientErrors.createCatchingUpError("accounts", "retry later");
                     }
                     if (!matches) {
@@ -200,9 +200,7 @@ public final class LoginEndpoints {
         return runAfterPasswordCheck(
                 body,
                 session,
-                () -> accounts.changePassword(session.userId(), newPassword)
-                        .thenRun(() -> devices.startLoginEpoch(
-                                session.userId(), deviceId -> !logsOutDevices || deviceId.equals(session.deviceId()))));
+                () -> accounts.changePassword(session.userId(), newPassword, deviceId -> !logsOutDevices || deviceId.equals(session.deviceId())));
     }
 
     private Response renameDevice(Request request, Session session) {

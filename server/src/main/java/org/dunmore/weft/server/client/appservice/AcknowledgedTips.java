@@ -47,7 +47,10 @@ final class AcknowledgedTips {
         rows = new ReplicatedTable(context, Table.ACCOUNT_DATA);
         serverName = context.serverName();
         ownerId = OWNER_PREFIX + service.id();
-        store.setResolver(Table.ACCOUNT_DATA, AcknowledgedTips::resolveConflict);
+        store.addResolver(
+                Table.ACCOUNT_DATA,
+                key -> JsonTable.decodeKey(key)[0].startsWith(OWNER_PREFIX),
+                AcknowledgedTips::resolveConflict);
         context.rooms().addDeletionListener(room -> {
             if (!listEventIds(room).isEmpty()) {
                 rows.delete(ownerId, room.getId().toString(), TYPE);
@@ -63,11 +66,11 @@ final class AcknowledgedTips {
         return Stream.concat(content.getStrings(TIP_IDS).stream(), Stream.ofNullable(content.findString(REMOTE_ID)));
     }
 
-    /** After a restore in a split, the service has the events of both versions. Users' rows keep the default resolution. */
+    /** After a restore in a split, the service has the events of both versions. */
     private static byte @Nullable [] resolveConflict(Conflict conflict) {
         byte[] preferred = conflict.preferred();
         byte[] other = conflict.other();
-        if (preferred == null || other == null || !JsonTable.decodeKey(conflict.key())[0].startsWith(OWNER_PREFIX)) {
+        if (preferred == null || other == null) {
             return preferred;
         }
         ObjectNode row = JsonTable.decodeValue(preferred);

@@ -162,6 +162,18 @@ final class EventSelector {
                         .noneMatch(userId -> room.getCurrentState().getMembership(userId) == Membership.JOIN);
     }
 
+    /** Returns whether only an alias that the server log can still return would select the events from {@code position} on. */
+    boolean awaitsLostAlias(Room room, int position) {
+        if (!mayLackAliases() || service.rooms().containsId(room.getId().toString())) {
+            return false;
+        }
+        Members members = updateMembers(room);
+        return aliasRanges.listBounds(room).isEmpty()
+                && members.lastEventPosition < position
+                && members.userIds.stream()
+                        .noneMatch(userId -> room.getCurrentState().getMembership(userId) == Membership.JOIN);
+    }
+
     /** Accepts what arrived while a user was joined, and that user's client gets. That includes events which are concurrent with the join. */
     private static IntPredicate createReaderTest(RoomView view, Members members) {
         Map<String, ReadAccess> accessByUser = new HashMap<>();

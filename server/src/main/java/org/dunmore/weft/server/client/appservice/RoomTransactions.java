@@ -132,6 +132,9 @@ final class RoomTransactions {
         if (retractionCursors.getPosition(room) < retractions.getCount()) {
             return reader.readRetractions(retractions);
         }
+        if (selector.awaitsLostAlias(room, logCursors.getPosition(room))) {
+            return null;
+        }
         // A cursor that passed a lifted event ahead of its retraction would send that event twice.
         if (logCursors.getPosition(room) < room.getLength() && !retractions.isLiftPending()) {
             return reader.readEvents();

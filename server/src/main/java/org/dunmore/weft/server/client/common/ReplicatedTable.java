@@ -41,6 +41,11 @@ public final class ReplicatedTable {
         return serverLog.mayLackRows() && !rows.contains(key) && !hasDeletion(key);
     }
 
+    /** Like {@link #isUnknown}, but by {@link ServerLogGate#mayRowsReturn}, for a decision that cannot be undone. */
+    public boolean mayReturn(String... key) {
+        return serverLog.mayRowsReturn() && !rows.contains(key) && !hasDeletion(key);
+    }
+
     public boolean hasDeletion(String... key) {
         return store.hasDeletion(rows.encodeKey(key));
     }
@@ -56,10 +61,15 @@ public final class ReplicatedTable {
 
     /** Returns the values whose keys start with {@code keyPrefix}. Throws {@link MatrixException} if more may exist. */
     public List<ObjectNode> listOrRetry(String... keyPrefix) {
+        requireAllRows();
+        return rows.list(keyPrefix);
+    }
+
+    /** Throws {@link MatrixException} if rows may be absent or outdated. Call it before denying a part of a row. */
+    public void requireAllRows() {
         if (serverLog.mayLackRows()) {
             throw createRetryError();
         }
-        return rows.list(keyPrefix);
     }
 
     public @Nullable ObjectNode findLocal(String... key) {

@@ -39,7 +39,7 @@ final class CrossSigning {
         signedMasterKeys = new ReplicatedTable(context, Table.SIGNED_MASTER_KEYS);
     }
 
-    /** Only a change of existing keys needs the password. */
+    /** Only a change of existing or lost keys needs the password. */
     CompletableFuture<Response> uploadKeys(Request request, Session session) {
         JsonFields body = JsonFields.parseBody(request);
         String userId = session.userId();
@@ -55,7 +55,7 @@ final class CrossSigning {
             storeKeys(userId, changedKeys);
             return CompletableFuture.completedFuture(null);
         };
-        return changedKeys.isEmpty() || localKeys.findCrossSigningKey(userId, KeyUsage.MASTER) == null
+        return changedKeys.isEmpty() || !localKeys.mayHaveMasterKey(userId)
                 ? action.get().thenApply(_ -> Response.EMPTY_OBJECT)
                 : logins.runAfterPasswordCheck(body, session, action);
     }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.keys;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -12,9 +13,9 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
 
-/** The to-device messages for all devices of a user that arrived while the server log was incomplete. The devices that return get them at its completion. */
+/** The to-device messages for all devices of a user that arrived while the server log was incomplete. Each device gets them when it returns, and the completion deletes them. */
 final class DeferredWildcards {
-    private static final int MESSAGES_PER_SLICE = 8;
+    private static final int MESSAGES_PER_SLICE = 256;
     private static final long FULL_DISK_RETRY_MILLIS = 1000;
 
     private final ServerContext context;
@@ -27,31 +28,35 @@ final class DeferredWildcards {
         this.devices = devices;
         this.inboxes = inboxes;
         store = context.gateway().getReplicatedStore();
+        devices.addReturnListener(this::deliverMessages);
         context.gateway().getServerLog().addCompletionListener(() -> scheduleSlice(0));
     }
 
     /** Keeps {@code event} for the devices of {@code userId} other than {@code servedDeviceIds}. */
     void addMessage(String userId, List<String> servedDeviceIds, String source, byte[] event) {
-        ByteWriter value = new ByteWriter()
-                .writeString(userId)
-                .writeString(source)
-                .writeSizedBytes(event)
-                .writeVarint(servedDeviceIds.size());
-        servedDeviceIds.forEach(value::writeString);
+        long number = SerialNumbers.createNumber(store, context.time().getWallMillis());
+        storeMessage(startKey(userId).writeLong(number).toByteArray(), servedDeviceIds, source, event);
+    }
+
+    private void storeMessage(byte[] key, List<String> servedDeviceIds, String source, byte[] event) {
         store.put(
-                Table.DEFERRED_WILDCARDS
-                        .startKey()
-                        .writeLong(
-                                SerialNumbers.createNumber(store, context.time().getWallMillis()))
-                        .toByteArray(),
-                value.toByteArray());
+                key,
+                new ByteWriter()
+                        .writeString(source)
+                        .writeSizedBytes(event)
+                        .writeList(servedDeviceIds, (deviceId, out) -> out.writeString(deviceId))
+                        .toByteArray());
+    }
+
+    private static ByteWriter startKey(String userId) {
+        return Table.DEFERRED_WILDCARDS.startKey().writeString(userId);
     }
 
     private void scheduleSlice(long delayMillis) {
-        var _ = context.eventLoop().schedule(this::deliverSlice, delayMillis, TimeUnit.MILLISECONDS);
+        var _ = context.eventLoop().schedule(this::deleteSlice, delayMillis, TimeUnit.MILLISECONDS);
     }
 
-    private void deliverSlice() {
+    private void deleteSlice() {
         List<byte[]> keys = store.streamKeys(Table.DEFERRED_WILDCARDS.createKey())
                 .limit(MESSAGES_PER_SLICE)
                 .toList();
@@ -59,23 +64,35 @@ final class DeferredWildcards {
             return;
         }
         if (context.commitGate().isStorageAvailable()) {
-            keys.forEach(this::deliverMessage);
+            keys.forEach(store::delete);
             scheduleSlice(0);
         } else {
             scheduleSlice(FULL_DISK_RETRY_MILLIS);
         }
     }
 
-    private void deliverMessage(byte[] key) {
+    /** It runs in the task that merges the device's row, so that no later message overtakes these. */
+    private void deliverMessages(String userId) {
+        List<String> deviceIds = devices.listDeviceIds(userId);
+        store.streamKeys(startKey(userId).toByteArray()).forEach(key -> deliverMessage(key, userId, deviceIds));
+    }
+
+    private void deliverMessage(byte[] key, String userId, List<String> deviceIds) {
         byte[] value = requireNonNull(store.get(key));
         ByteReader in = new ByteReader(value);
-        String userId = in.readTrustedString();
         String source = in.readTrustedString();
         byte[] event = in.readSizedBytes(value.length, "event length");
         List<String> servedDeviceIds = in.readList(value.length, "device count", ByteReader::readTrustedString);
-        devices.listDeviceIds(userId).stream()
+        List<String> returnedIds = deviceIds.stream()
                 .filter(deviceId -> !servedDeviceIds.contains(deviceId))
-                .forEach(deviceId -> inboxes.addMessage(new DeviceAddress(userId, deviceId), source, event));
-        store.delete(key);
+                .toList();
+        returnedIds.forEach(deviceId -> inboxes.addMessage(new DeviceAddress(userId, deviceId), source, event));
+        if (!returnedIds.isEmpty()) {
+            storeMessage(
+                    key,
+                    Stream.concat(servedDeviceIds.stream(), returnedIds.stream()).toList(),
+                    source,
+                    event);
+        }
     }
 }

@@ -165,6 +165,12 @@ final class LocalKeys {
         return crossSigningKeys.findLocal(userId, usage.getJsonValue());
     }
 
+    /** Returns whether the user has a master key, or the server log can still return one. */
+    boolean mayHaveMasterKey(String userId) {
+        return findCrossSigningKey(userId, KeyUsage.MASTER) != null
+                || crossSigningKeys.mayReturn(userId, KeyUsage.MASTER.getJsonValue());
+    }
+
     /** Returns the property {@code keys} of a cross-signing key, or an empty object. */
     ObjectNode getPublicKeys(String userId, KeyUsage usage) {
         return Objects.requireNonNullElseGet(findCrossSigningKey(userId, usage), JsonFields::createObject)

@@ -171,7 +171,10 @@ final class ToDeviceMessages {
                 .put("type", type)
                 .set("content", message.content));
         DeviceAddress recipient = message.recipient;
-        boolean mayLackDevice = mayLackDevice(recipient);
+        boolean mayLackDevice = mayLackDevice(recipient)
+                || (!recipient.deviceId().equals(ALL_DEVICES)
+                        && unknownDeviceBytes.getOrDefault(source, 0L) < MAX_UNKNOWN_DEVICE_BYTES
+                        && devices.mayDeviceReturn(recipient.userId(), recipient.deviceId()));
         if (mayLackDevice) {
             unknownDeviceBytes.merge(source, (long) Math.max(MIN_MESSAGE_BYTES, event.length), Long::sum);
         }

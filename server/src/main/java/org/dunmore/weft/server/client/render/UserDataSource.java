@@ -28,6 +28,9 @@ public interface UserDataSource {
     @Nullable
     JsonNode findFilter(String userId, String filterId);
 
+    /** Returns whether this disk lacks the filter, and the server log can still return it. */
+    boolean mayLackFilter(String userId, String filterId);
+
     /** Returns the counter that stamps account data and receipts. It is 0 before the first change. */
     long getStreamPosition();
 

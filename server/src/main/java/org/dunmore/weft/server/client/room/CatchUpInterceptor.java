@@ -109,7 +109,7 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     private CompletableFuture<Void> awaitAccounts(Request request, BooleanSupplier condition, String advice) {
         String addressId = request.getAddressId(context.config().client().trustedProxies());
         return awaitCondition(addressId, condition, WAIT_TIMEOUT_MILLIS).exceptionally(_ -> {
-            if (recovery.isLossSuspected() || (serverLog.areRowsReady() && serverLog.mayLackRows())) {
+            if (recovery.isLossSuspected() || (serverLog.areRowsReady() && serverLog.mayRowsReturn())) {
                 throw ClientErrors.createCatchingUpError("accounts", advice);
             }
             return null;
@@ -130,6 +130,7 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     private boolean mayLackEvents(@Nullable RoomId roomId) {
         Room room = roomId == null ? null : context.rooms().findRoom(roomId);
         return recovery.mayLackEvents(roomId)
+                || (roomId != null && room == null && serverLog.mayRowsReturn())
                 || (serverLog.mayLackRows()
                         && !hasOtherServer(roomId)
                         && !(room != null && recovery.isAuthoredSinceStart(room, 0)));
@@ -141,11 +142,11 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     }
 
     private CompletableFuture<Response> awaitRooms(Request request, Router.AsyncHandler handler) {
-        if ((isReady(null) && !mayLackEvents(null)) || isIndependent(request)) {
+        if ((isReady(null) && !mayLackEvents(null) && !serverLog.mayRowsReturn()) || isIndependent(request)) {
             return handler.handleRequest(request);
         }
         if (getSegment(request, ENDPOINT_INDEX).equals("register")) {
-            BooleanSupplier mayRegister = () -> !serverLog.mayLackRows() || isServiceRegistration(request);
+            BooleanSupplier mayRegister = () -> !serverLog.mayRowsReturn() || isServiceRegistration(request);
             return awaitAccounts(request, mayRegister, "retry later, or ask the server's operator for an account")
                     .thenCompose(_ -> handler.handleRequest(request));
         }

@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.EditedFields;
+import org.dunmore.weft.core.serverlog.Conflict;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +44,7 @@ public final class Profiles {
     private final Accounts accounts;
     private final RemoteQueries queries;
     private final ReplicatedTable profiles;
+    private final EditedFields edits;
     private final ProfileUpdates updates;
     private final Map<String, Propagation> propagationsByUser = new HashMap<>();
 
@@ -49,6 +53,8 @@ public final class Profiles {
         this.accounts = accounts;
         this.queries = queries;
         profiles = new ReplicatedTable(context, Table.PROFILES);
+        edits = new EditedFields(context, Table.PROFILES);
+        context.gateway().getReplicatedStore().setResolver(Table.PROFILES, this::mergeProfiles);
         updates = new ProfileUpdates(context, this::updateMemberEvent);
         queries.addHandler(QUERY_TYPE, query -> {
             String userId = query.getString("user_id");
@@ -58,6 +64,17 @@ public final class Profiles {
             }
             return getLocalProfile(userId);
         });
+    }
+
+    private byte @Nullable [] mergeProfiles(Conflict conflict) {
+        byte[] preferred = conflict.preferred();
+        byte[] other = conflict.other();
+        return preferred == null || other == null || !conflict.authored()
+                ? preferred
+                : JsonFields.serializeValue(edits.mergeFields(
+                        JsonTable.decodeValue(preferred),
+                        JsonTable.decodeValue(other),
+                        JsonTable.decodeKey(conflict.key())));
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -90,6 +107,7 @@ public final class Profiles {
     /** Stores the {@code profile} of a new account. */
     public void initializeProfile(String userId, ObjectNode profile) {
         if (!profile.isEmpty()) {
+            edits.recordEdits(profile.propertyNames(), userId);
             profiles.put(profile, userId);
         }
     }
@@ -98,6 +116,9 @@ public final class Profiles {
         String field = request.getPathParameter("field");
         return fetchProfile(request).thenApply(profile -> {
             if (!profile.has(field)) {
+                if (FIELDS.contains(field) && accounts.hasUser(request.getPathParameter("userId"))) {
+                    profiles.requireAllRows();
+                }
                 throw MatrixException.createNotFoundError("the profile has no such field");
             }
             return Response.fromJson(profile.retain(field));
@@ -135,8 +156,9 @@ public final class Profiles {
         List<Room> joinedRooms = rooms.listJoinedRooms(userId);
         if (!profile.equals(getLocalProfile(userId))) {
             routes.admitBulkEvents(session, joinedRooms.size());
-            profiles.put(profile, userId);
         }
+        edits.recordEdits(List.of(field), userId);
+        profiles.put(profile, userId);
         List<Room> outdatedRooms = joinedRooms.stream()
                 .filter(room -> isOutdated(room, userId, profile))
                 .toList();

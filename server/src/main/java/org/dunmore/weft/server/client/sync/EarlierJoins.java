@@ -61,6 +61,19 @@ final class EarlierJoins {
         return resumePosition;
     }
 
+    /** Returns whether {@code userId} is joined, and was removed at {@code position} or later. */
+    static boolean hasRejoinedSince(Room room, String userId, int position) {
+        StateGraph graph = room.getStateGraph();
+        for (int index = graph.getCommittedEventCount() - 1;
+                index >= 0 && graph.getEvent(index).getPosition() >= position;
+                index--) {
+            if (isRemovalOf(graph.getEvent(index), userId)) {
+                return room.getCurrentState().getMembership(userId) == Membership.JOIN;
+            }
+        }
+        return false;
+    }
+
     private static boolean isRemovalOf(StateEvent event, String userId) {
         return event.getType().equals(EventTypes.MEMBER)
                 && event.getStateKey().equals(userId)

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.sync;
 
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -16,10 +17,14 @@ record LostJoins(ServerContext context, UserRooms userRooms) {
         context.rooms().addTypeListener(EventTypes.MEMBER, this::recordMemberEvent);
     }
 
-    /** Returns whether {@link #isJoinMissing} holds for any room. */
+    /** Returns whether {@link #isJoinMissing} holds for any room, or the rows that name the user's joins may be lost. */
     boolean hasMissingJoin(String userId) {
-        return getRecovery().mayLackEvents(null)
-                && userRooms.listJoinedRoomIds(userId).stream().anyMatch(roomId -> isJoinMissing(userId, roomId));
+        ServerLogGate serverLog = context.gateway().getServerLog();
+        // Without a known loss, records that stay away are the locked log of a moved directory.
+        return (serverLog.mayLackRows() && (getRecovery().getStatus().dataLoss() != null || !serverLog.hasUnreturnedRecords()))
+                || ((getRecovery().mayLackEvents(null) || serverLog.mayRowsReturn())
+                        && userRooms.listJoinedRoomIds(userId).stream()
+                                .anyMatch(roomId -> isJoinMissing(userId, roomId)));
     }
 
     /** Returns whether the user was joined before a loss, this disk lacks that join, and another server may still return it. */

@@ -211,9 +211,11 @@ final class SyncBatch {
             progress = progress.withCursor(cursor.forgetState());
         }
         SyncOptions options = scope.roomOptions().apply(room);
+        // A client that got a leave before the rollback may have discarded the events below the cursor.
         if (cursor != null
                 && since.kind() == SyncToken.Kind.ROLLED_BACK
-                && scope.options().isPartialView()) {
+                && (scope.options().isPartialView()
+                        || EarlierJoins.hasRejoinedSince(room, viewer.userId(), cursor.position()))) {
             progress = progress.withCursor(requireNonNull(progress.cursor()).startReplay());
         }
         PlannedRoom planned = new PlannedRoom(

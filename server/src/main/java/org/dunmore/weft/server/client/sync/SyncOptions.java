@@ -60,6 +60,10 @@ record SyncOptions(
             @Nullable Parsed previous,
             Cache<Parameters, SyncOptions> cache) {
         String text = Objects.requireNonNullElse(request.findQueryParameter("filter"), "");
+        // An unfiltered response keeps the client running until its filter returns.
+        if (!text.isEmpty() && !text.startsWith("{") && userData.mayLackFilter(viewer.userId(), text)) {
+            text = "";
+        }
         Parameters parameters = new Parameters(
                 viewer.userId(),
                 text,

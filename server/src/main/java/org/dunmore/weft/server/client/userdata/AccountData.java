@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.userdata;
 
+import org.dunmore.weft.server.client.common.EditedFields;
+import org.dunmore.weft.core.serverlog.Conflict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +35,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class AccountData {
     static final String FULLY_READ_TYPE = "m.fully_read";
 
-    private static final String TAG_TYPE = "m.tag";
-    private static final String DIRECT_TYPE = "m.direct";
+    static final String TAG_TYPE = "m.tag";
+    static final String DIRECT_TYPE = "m.direct";
     static final String GLOBAL_SCOPE = "";
     private static final int MAX_ENTRIES_PER_USER = 4096;
     private static final int MAX_CONTENT_BYTES = 32 << 10;
@@ -47,6 +49,7 @@ public final class AccountData {
 
     private final ReplicatedStore store;
     private final ReplicatedTable entries;
+    private final EditedFields edits;
 
     /** The stream position of each entry. It is not replicated, because the stream belongs to one disk. */
     private final JsonTable positions;
@@ -66,6 +69,9 @@ public final class AccountData {
         store = context.gateway().getReplicatedStore();
         entries = new ReplicatedTable(context, Table.ACCOUNT_DATA);
         positions = new JsonTable(store, Table.ACCOUNT_DATA_POSITIONS);
+        edits = new EditedFields(context, Table.ACCOUNT_DATA);
+        store.addResolver(
+                Table.ACCOUNT_DATA, key -> SettingsMap.findMap(JsonTable.decodeKey(key)[2]) != null, this::mergeEntries);
         entries.addReturnListener(key -> {
             usagesByUser.remove(key[0]);
             publishChange(key[0], key[1], key[2], stream.incrementAndGet());
@@ -74,13 +80,45 @@ public final class AccountData {
         this.changeListener = changeListener;
     }
 
+    /** A result that exceeds the limit of an entry leaves the preferred version. */
+    private byte @Nullable [] mergeEntries(Conflict conflict) {
+        byte[] preferred = conflict.preferred();
+        byte[] other = conflict.other();
+        if (preferred == null || other == null || !conflict.authored()) {
+            return preferred;
+        }
+        String[] key = JsonTable.decodeKey(conflict.key());
+        SettingsMap map = Objects.requireNonNull(SettingsMap.findMap(key[2]));
+        ObjectNode entry = JsonTable.decodeValue(preferred);
+        ObjectNode content = entry.withObjectProperty("content");
+        ObjectNode otherContent = JsonTable.decodeValue(other).withObjectProperty("content");
+        ObjectNode merged = map.replaceSettings(
+                content, edits.mergeFields(map.readSettings(content), map.readSettings(otherContent), key));
+        return JsonFields.serializeValue(merged).length > getMaxContentBytes(key[2])
+                ? preferred
+                : JsonFields.serializeValue(entry.set("content", merged));
+    }
+
+    private static int getMaxContentBytes(String type) {
+        return type.equals(PushRules.EVENT_TYPE) ? MAX_PUSH_RULE_BYTES : MAX_CONTENT_BYTES;
+    }
+
+    /** Throws a 503 while a setting that this disk lacks can still return. */
+    void requireAllEntries() {
+        entries.requireAllRows();
+    }
+
     public void addRoutes(SessionRouter routes) {
         for (String prefix : List.of("/user/{userId}", "/user/{userId}/rooms/{roomId}")) {
             routes.addRoute("GET", prefix + "/account_data/{type}", this::getEntry);
             routes.addWriteRoute("PUT", prefix + "/account_data/{type}", this::putEntry);
         }
         String tagsPattern = "/user/{userId}/rooms/{roomId}/tags";
-        routes.addRoute("GET", tagsPattern, (request, session) -> Response.fromJson(readTags(request, session)));
+        routes.addRoute(
+                "GET",
+                tagsPattern,
+                (request, session) -> Response.fromJson(renderTags(entries.findOrRetry(
+                        SessionRouter.requireOwnUserId(request, session), parseScope(request), TAG_TYPE))));
         routes.addWriteRoute(
                 "PUT",
                 tagsPattern + "/{tag}",
@@ -177,11 +215,12 @@ public final class AccountData {
         return entry == null ? null : entry.withObjectProperty("content");
     }
 
-    void storeEntry(String userId, String scope, String type, ObjectNode content) {
+    /** {@code editedNames} are settings of a {@link SettingsMap} that the user has chosen, even if they are unchanged on this disk. */
+    void storeEntry(String userId, String scope, String type, ObjectNode content, String... editedNames) {
         JsonFields.requireSize(
                 "the account data",
                 JsonFields.serializeValue(content),
-                type.equals(PushRules.EVENT_TYPE) ? MAX_PUSH_RULE_BYTES : MAX_CONTENT_BYTES);
+                getMaxContentBytes(type));
         ObjectNode replaced = entries.findLocal(userId, scope, type);
         if (replaced == null) {
             entries.requireCountBelow(MAX_ENTRIES_PER_USER, "account data events for a user", userId);
@@ -192,6 +231,13 @@ public final class AccountData {
         if (addedBytes > 0 && byteCount > MAX_BYTES_PER_USER) {
             throw MatrixException.createTooLargeError(
                     "the user's account data would have " + byteCount + " bytes; the limit is " + MAX_BYTES_PER_USER);
+        }
+        SettingsMap map = SettingsMap.findMap(type);
+        if (map != null) {
+            ObjectNode before = replaced == null ? JsonFields.createObject() : replaced.withObjectProperty("content");
+            List<String> names = new ArrayList<>(List.of(editedNames));
+            names.addAll(EditedFields.listChangedNames(map.readSettings(before), map.readSettings(content)));
+            edits.recordEdits(names, userId, scope, type);
         }
         long position = stream.incrementAndGet();
         if (type.equals(FULLY_READ_TYPE)) {
@@ -212,7 +258,7 @@ public final class AccountData {
     }
 
     private Response getEntry(Request request, Session session) {
-        ObjectNode entry = entries.findLocal(
+        ObjectNode entry = entries.findOrRetry(
                 SessionRouter.requireOwnUserId(request, session),
                 parseScope(request),
                 request.getPathParameter("type"));
@@ -228,14 +274,17 @@ public final class AccountData {
         if (type.equals(FULLY_READ_TYPE) || type.equals(PushRules.EVENT_TYPE)) {
             throw new MatrixException(405, "M_BAD_JSON", "the server controls account data of type " + type);
         }
-        storeEntry(
-                userId, parseScope(request), type, JsonFields.parseBody(request).object());
+        ObjectNode content = JsonFields.parseBody(request).object();
+        // A client that writes this disk's value has removed the settings that only the lost version has.
+        if (content.equals(findContent(userId, parseScope(request), type))) {
+            storeEntry(userId, parseScope(request), type, content, EditedFields.ALL_FIELDS);
+        } else {
+            storeEntry(userId, parseScope(request), type, content);
+        }
         return Response.EMPTY_OBJECT;
     }
 
-    private ObjectNode readTags(Request request, Session session) {
-        ObjectNode entry =
-                entries.findLocal(SessionRouter.requireOwnUserId(request, session), parseScope(request), TAG_TYPE);
+    private static ObjectNode renderTags(@Nullable ObjectNode entry) {
         JsonNode tags = entry != null && entry.get("content").get("tags") instanceof ObjectNode storedTags
                 ? storedTags
                 : JsonFields.createObject();
@@ -247,13 +296,13 @@ public final class AccountData {
         if (value != null && value.hasNonNull("order") && !value.get("order").isNumber()) {
             throw MatrixException.createBadJsonError("order must be a number");
         }
-        ObjectNode content = readTags(request, session);
+        ObjectNode content = renderTags(entries.findLocal(SessionRouter.requireOwnUserId(request, session), parseScope(request), TAG_TYPE));
         if (value == null) {
             content.withObjectProperty("tags").remove(tag);
         } else {
             content.withObjectProperty("tags").set(tag, value);
         }
-        storeEntry(session.userId(), parseScope(request), TAG_TYPE, content);
+        storeEntry(session.userId(), parseScope(request), TAG_TYPE, content, tag);
         return Response.EMPTY_OBJECT;
     }
 

@@ -32,6 +32,11 @@ public final class Filters {
         routes.addRoute("GET", "/user/{userId}/filter/{filterId}", (request, session) -> {
             ObjectNode filter =
                     findFilter(SessionRouter.requireOwnUserId(request, session), request.getPathParameter("filterId"));
+            if (filter == null && filters.isUnknown(session.userId(), request.getPathParameter("filterId"))) {
+                // matrix-js-sdk uploads its filter again after M_UNKNOWN, and starts no sync after any other code.
+                throw new MatrixException(
+                        503, "M_UNKNOWN", "a data loss may have removed this filter; upload it again, or retry later");
+            }
             if (filter == null) {
                 throw MatrixException.createNotFoundError("the user has no filter with this ID");
             }
@@ -41,6 +46,10 @@ public final class Filters {
 
     public @Nullable ObjectNode findFilter(String userId, String filterId) {
         return filters.findLocal(userId, filterId);
+    }
+
+    public boolean mayLackFilter(String userId, String filterId) {
+        return filters.mayReturn(userId, filterId);
     }
 
     private Response storeFilter(Request request, Session session) {

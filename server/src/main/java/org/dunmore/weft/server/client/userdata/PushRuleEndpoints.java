@@ -80,7 +80,7 @@ public final class PushRuleEndpoints {
     }
 
     /** A new rule gets the highest priority of its kind, and a replaced one keeps its own, unless the request names a neighbor. */
-    private static void putRule(Request request, ArrayNode rules) {
+    private void putRule(Request request, ArrayNode rules) {
         String ruleId = requireOwnId(request.getPathParameter("ruleId"));
         ObjectNode body = JsonFields.parseBody(request).object().removeNulls();
         ObjectNode rule = switch (parseKind(request)) {
@@ -113,13 +113,14 @@ public final class PushRuleEndpoints {
             throw MatrixException.createTooLargeError("the enabled push rules would have " + conditionCount
                     + " conditions; the limit is " + MAX_CONDITION_COUNT);
         }
-        accountData.storeEntry(session.userId(), AccountData.GLOBAL_SCOPE, PushRules.EVENT_TYPE, changes);
+        accountData.storeEntry(session.userId(), AccountData.GLOBAL_SCOPE, PushRules.EVENT_TYPE, changes, SettingsMap.formatRuleName(parseKind(request).getJsonName(), request.getPathParameter("ruleId")));
         return Response.EMPTY_OBJECT;
     }
 
-    private static int getRuleIndex(JsonNode rules, String ruleId) {
+    private int getRuleIndex(JsonNode rules, String ruleId) {
         int index = PushRules.findRuleIndex(rules, ruleId);
         if (index < 0) {
+            accountData.requireAllEntries();
             throw MatrixException.createNotFoundError("the user has no push rule " + ruleId + " of this kind");
         }
         return index;

@@ -64,6 +64,23 @@ class RolledBackTokenTest extends TwoServerRoom {
     }
 
     @Test
+    void rejoinAfterALostLeaveLimitsTheTimelineOfAGaplessClient() {
+        MemoryStore backup = west.copyStore();
+        String token = alice.get("/sync").assertOk().required("next_batch").asString();
+        alice.setMembership(room, alice, "leave");
+        token = alice.get("/sync?since=" + token).assertOk().required("next_batch").asString();
+        healServers();
+        west.restoreBackup(backup);
+        west.pullFrom(east, room);
+        alice.joinRoom(room);
+
+        JsonNode response = alice.get("/sync?since=" + token).assertOk();
+
+        assertThat(response.at("/rooms/join/" + room + "/timeline/limited").asBoolean(false))
+                .isTrue();
+    }
+
+    @Test
     void lossOfOnlyAPendingRoomsProgressIsARollback() {
         MemoryStore store = west.copyStore();
         Boots.Boot boot = new Boots(store, west.rooms, 0, 0).getCurrentBoot();

@@ -1,0 +1,53 @@
+package org.dunmore.weft.federation.recovery;
+
+import java.util.Arrays;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored fact that a disk may be older than its server's first contact, so that its directory may lack every server
+ * that holds its data. A newly installed peer adds none of those, so its descriptor does not end this state.
+ */
+public final class LostDirectory {
+    private static final byte[] KEY = Table.DATA_LOSS.createKey(4);
+    private static final byte[] LOST = {1};
+    private static final byte[] KEPT = {0};
+
+    private final KeyValueStore store;
+    private boolean lost;
+
+    LostDirectory(KeyValueStore store, @Nullable DataLoss dataLoss, boolean hasPeers) {
+        this.store = store;
+        boolean isOldDisk = dataLoss != null
+                && (dataLoss.cause() == DataLoss.Cause.EMPTY_DIRECTORY
+                        || dataLoss.cause() == DataLoss.Cause.RESTORED_BACKUP);
+        if (isOldDisk && !hasPeers && store.get(KEY) == null) {
+            store.put(KEY, LOST);
+        }
+        lost = Arrays.equals(store.get(KEY), LOST);
+    }
+
+    /** Records that a restore has copied the directory of {@code replaced} to {@code restored}. */
+    public static void copyState(KeyValueStore replaced, KeyValueStore restored) {
+        restored.put(KEY, Arrays.equals(replaced.get(KEY), LOST) ? LOST : KEPT);
+    }
+
+    /** A new loss can follow the restore that kept the directory. */
+    static void deleteIfKept(KeyValueStore store) {
+        if (Arrays.equals(store.get(KEY), KEPT)) {
+            store.delete(KEY);
+        }
+    }
+
+    boolean isLost() {
+        return lost;
+    }
+
+    void endWait() {
+        if (lost) {
+            lost = false;
+            store.put(KEY, KEPT);
+        }
+    }
+}
