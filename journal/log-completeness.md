@@ -23,10 +23,24 @@ An outdated replica, a restart and a bundle each made it false too early. An emp
 
 `hasUnreturnedRecords` and `isVerified` remain, for questions that the state does not answer: whether records are in transit now, and whether an undetected rollback is ruled out.
 
+## Two stages
+
+A server that is cut off from all its replicas copies its log to any server that it reaches. The former replicas never learn that, so after a loss no answer of theirs can prove that a silent server holds nothing.
+
+| Option | Result |
+|---|---|
+| Trust the roster | A stranger took a lost user's ID |
+| Also await the servers of `RoomServerSet` | That row is as outdated as the roster |
+| Choose only replicas that the roster already names | A split would leave new accounts without any copy |
+| Await every server for everything | One dead camp would block aliases, key backups, upgrades and lists after each recovery in the federation |
+| **Await every server only for what cannot be undone** | Chosen |
+
+The table above now ends the first stage, `mayLackRows`. The second, `mayRowsReturn`, ends when every server has answered.
+
 ## Reads
 
 The design asked for a token that proves completeness, and for sealed results. Nearly all reads serve a user's own data, which a cut-off server must answer, so they would all have opted out.
-`ReplicatedTable` has no plain read instead: a caller chooses `findOrRetry` or `findLocal`. The tables with binary rows, and the heap copies of accounts, pushers and the room directory, are not covered.
+`ReplicatedTable` has no plain read instead: a caller chooses `findOrRetry` or `findLocal`. `ArchitectureTest` lists each table with binary rows, and what its reader does about an unknown one.
 
 ## Cost in availability
 
@@ -42,5 +56,6 @@ Sends, pushes, bridges, known logins and the operator's accounts work.
 
 ## What remains
 
-If the only replica that a roster names was replaced while it was unreachable, and is the only one that answers after the loss, its copy counts as complete until the later replica connects.
-Asking every server would close that gap, but one dead camp would then delay every recovery in the federation.
+Between the two stages, a row that only an unknown replica holds reads as absent. Its alias can be taken, and a message for all devices misses its device.
+
+An empty disk cannot tell a wipe from a first start after `weft init` of 0.4.0, which wrote no file `first-start`. A seed that never knew the server proves nothing, because the server may have reached only others. So that start counts as a loss.

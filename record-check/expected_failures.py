@@ -2,5 +2,4 @@
 
 # The name of a finding, and the ID of its row in docs/known-issues.md or its journal file. Delete it with the fix.
 EXPECTED_FAILURES = {
-    "K15_rejoin_not_limited_after_rollback": "journal/bugs/rejoin-after-restore-not-limited.md",
 }

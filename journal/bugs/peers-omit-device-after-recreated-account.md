@@ -1,7 +1,8 @@
-# Other servers omit a device that logged in again after its account was created again
+# Other servers omitted a device that logged in again after its account was created again
 
 - **Found by** the record check, once, with seed 7 (`M8_device_keys_differ`).
-- **How it showed.** A server was wiped during a cut, and its operator created a lost account again. After the heal the account's earlier logins had ended. The user logged in with an earlier device ID and uploaded no keys. Their server then listed keys for that device, and the four other servers did not.
-- **Cause.** Not established. The new login probably makes the stored keys of the ended login visible, without a new record for the other servers.
-- **Fix.** None yet.
-- **Test.** None. The record check created the account by accident, before each login, and now creates it only once.
+- **How it showed.** A server was wiped during a cut, and its operator created a lost account again. After the heal the user logged in with an earlier device ID and uploaded no keys. Their server listed keys for that device, and the others did not.
+- **Cause.** The merge ended the login by its epoch, and kept its rows. The new login reused the row, which made the old keys valid again without a new record.
+- **Fix.** A login deletes an ended device of the same ID, with its keys, messages and pushers.
+- **Test.** `AccountMergeTest.loginWithTheDeviceIdOfAnEndedLoginInheritsNoKeys`.
+- **Cost.** None.

@@ -19,18 +19,18 @@ public final class LostDirectory {
 
     LostDirectory(KeyValueStore store, @Nullable DataLoss dataLoss, boolean hasPeers) {
         this.store = store;
-        boolean isOldDisk = dataLoss != null
-                && (dataLoss.cause() == DataLoss.Cause.EMPTY_DIRECTORY
-                        || dataLoss.cause() == DataLoss.Cause.RESTORED_BACKUP);
-        if (isOldDisk && !hasPeers && store.get(KEY) == null) {
+        if (dataLoss != null && isOldDisk(dataLoss) && !hasPeers) {
             store.put(KEY, LOST);
         }
         lost = Arrays.equals(store.get(KEY), LOST);
     }
 
-    /** Records that a restore has copied the directory of {@code replaced} to {@code restored}. */
+    /** Records that a restore has copied the directory and the rows of {@code replaced} to {@code restored}. */
     public static void copyState(KeyValueStore replaced, KeyValueStore restored) {
-        restored.put(KEY, Arrays.equals(replaced.get(KEY), LOST) ? LOST : KEPT);
+        byte[] state = replaced.get(KEY);
+        if (state != null || DataLoss.readFrom(replaced) == null) {
+            restored.put(KEY, state == null ? KEPT : state);
+        }
     }
 
     /** A new loss can follow the restore that kept the directory. */
@@ -40,6 +40,15 @@ public final class LostDirectory {
         }
     }
 
+    /** Returns false if {@code dataLoss} is damage to the latest disk, or a restore that has kept that disk's data. */
+    boolean isOldDisk(DataLoss dataLoss) {
+        return switch (dataLoss.cause()) {
+            case DAMAGED_LOG, DAMAGED_STORE -> false;
+            case RESTORED_BACKUP -> !Arrays.equals(store.get(KEY), KEPT);
+            case EMPTY_DIRECTORY, MISSING_OWN_EVENTS -> true;
+        };
+    }
+
     boolean isLost() {
         return lost;
     }
@@ -47,7 +56,7 @@ public final class LostDirectory {
     void endWait() {
         if (lost) {
             lost = false;
-            store.put(KEY, KEPT);
+            store.delete(KEY);
         }
     }
 }

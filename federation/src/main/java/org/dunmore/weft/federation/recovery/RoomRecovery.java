@@ -371,6 +371,11 @@ public final class RoomRecovery implements RecoveryGate {
         return uncomparedPeers.hasTimedOut();
     }
 
+    /** Returns whether a known loss has left this server with an earlier or an empty disk, as opposed to a damaged one. */
+    public boolean hasOldDisk() {
+        return dataLoss != null && lostDirectory.isOldDisk(dataLoss);
+    }
+
     /** Returns whether {@code peer} is dialed until it has listed its rooms. */
     public boolean isUncompared(Peer peer) {
         return uncomparedPeers.containsPeer(peer);

@@ -15,6 +15,11 @@ public interface ServerLogGate {
      */
     boolean mayLackRows();
 
+    /** Like {@link #mayLackRows}, but only if this disk is known to be an old or empty one, so that its lists are probably short. */
+    default boolean hasOutdatedLists() {
+        return mayLackRows();
+    }
+
     /**
      * Like {@link #mayLackRows}, but true until every server has answered, because any of them can have become a replica in
      * a split from the known ones. One dead server prolongs it, so only what cannot be undone waits for it: assigning a user

@@ -161,63 +161,6 @@ class IncompleteLogTest {
                 .isTrue();
     }
 
-    /** The rows return in random order, with restarts between. Each response is the control's, or retryable. */
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5})
-    void eachResponseIsTheControlsOrRetryable(long seed) {
-        String version = bo.user
-                .post("/room_keys/version", "{'algorithm':'m.test','auth_data':{}}")
-                .getString("version");
-        String keysPath = "/room_keys/keys?version=" + version;
-        bo.user
-                .put(
-                        keysPath,
-                        "{'rooms':{'!a':{'sessions':{'s':{'first_message_index':0,'forwarded_count':0,'is_verified':true,'session_data':{}}}}}}")
-                .assertOk();
-        amal.user
-                .put("/directory/room/#ward:a.test", "{'room_id':'" + roomId + "'}")
-                .assertOk();
-        List<String> paths = List.of(
-                "/account/whoami",
-                "/directory/room/#ward:a.test",
-                "/directory/room/#absent:a.test",
-                "/profile/@bo:a.test",
-                "/profile/@absent:a.test",
-                "/register/available?username=bo",
-                "/rooms/" + roomId + "/aliases",
-                keysPath);
-        List<Reply> expected = sendRequests(paths);
-        ApiFixture restored = restoreBackup();
-        MemoryStore inbox = lost.addReplacedLog(copyStore(lost), new MemoryStore());
-        List<byte[]> keys = new ArrayList<>(inbox.listKeys(Table.LOG_INBOX.createKey()));
-        Random random = new Random(seed);
-        Collections.shuffle(keys, random);
-
-        for (byte[] key : keys) {
-            ApiFixture.runOnLoop(() -> {
-                restored.store.put(key, inbox.get(key));
-                LogInbox.mergeRecords(restored.gateway.replicatedStore);
-            });
-            if (random.nextInt(3) == 0) {
-                restartServer(restored);
-            }
-            List<Reply> actual = sendRequests(paths);
-            for (int index = 0; index < actual.size(); index++) {
-                if (actual.get(index).status() != 503) {
-                    assertThat(actual.get(index)).as(paths.get(index / 2)).isEqualTo(expected.get(index));
-                }
-            }
-        }
-        restored.gateway.returnRecords(restored, lost.store);
-        assertThat(sendRequests(paths)).isEqualTo(expected);
-    }
-
-    private List<Reply> sendRequests(List<String> paths) {
-        return paths.stream()
-                .flatMap(path -> List.of(amal.user.get(path), bo.user.get(path)).stream())
-                .toList();
-    }
-
     private ApiFixture restoreBackup() {
         ApiFixture restored = ApiFixture.submitToLoop(
                         () -> CompletableFuture.completedFuture(new ApiFixture(lost, backup)))

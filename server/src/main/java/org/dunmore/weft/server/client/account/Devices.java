@@ -190,6 +190,7 @@ public final class Devices {
 
     /** Returns the devices in the form of the Matrix API. */
     List<ObjectNode> listDevices(String userId) {
+        devices.requireCurrentLists();
         return listValidDevices(userId).stream().map(Devices::renderDevice).toList();
     }
 

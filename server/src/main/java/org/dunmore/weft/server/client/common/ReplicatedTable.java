@@ -72,6 +72,13 @@ public final class ReplicatedTable {
         }
     }
 
+    /** Throws {@link MatrixException} if {@link ServerLogGate#hasOutdatedLists}. Call it before sending a whole list to a client. */
+    public void requireCurrentLists() {
+        if (serverLog.hasOutdatedLists()) {
+            throw createRetryError();
+        }
+    }
+
     public @Nullable ObjectNode findLocal(String... key) {
         return rows.find(key);
     }

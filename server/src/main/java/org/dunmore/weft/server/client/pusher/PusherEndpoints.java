@@ -22,7 +22,7 @@ record PusherEndpoints(Pushers pushers) {
                 "/pushers",
                 (_, session) -> Response.fromJson(Map.of(
                         "pushers",
-                        pushers.listPushers(session.userId()).stream()
+                        pushers.listPushersOrRetry(session.userId()).stream()
                                 .map(Pusher::settings)
                                 .toList())));
         routes.addWriteRoute("POST", "/pushers/set", this::setPusher);

@@ -64,6 +64,12 @@ final class Pushers {
         return pushersByUser.keySet();
     }
 
+    /** Like {@link #listPushers}, but throws a 503 while the list is probably short. */
+    List<Pusher> listPushersOrRetry(String userId) {
+        rows.requireCurrentLists();
+        return listPushers(userId);
+    }
+
     /** Omits a row that has outlasted its device in a merge of the server log. */
     List<Pusher> listPushers(String userId) {
         return pushersByUser.getOrDefault(userId, List.of()).stream()

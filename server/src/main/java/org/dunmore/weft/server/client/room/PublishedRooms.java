@@ -59,6 +59,11 @@ final class PublishedRooms {
         return entriesByRoomId.containsKey(roomId.toString());
     }
 
+    /** Like {@link #isPublished}, but throws a 503 if the server log can still return the room's entry. */
+    boolean isPublishedOrRetry(RoomId roomId) {
+        return table.findOrRetry(roomId.toString()) != null;
+    }
+
     void setPublished(RoomId roomId, boolean isPublished) {
         String key = roomId.toString();
         if (isPublished) {

@@ -20,8 +20,7 @@ record LostJoins(ServerContext context, UserRooms userRooms) {
     /** Returns whether {@link #isJoinMissing} holds for any room, or the rows that name the user's joins may be lost. */
     boolean hasMissingJoin(String userId) {
         ServerLogGate serverLog = context.gateway().getServerLog();
-        // Without a known loss, records that stay away are the locked log of a moved directory.
-        return (serverLog.mayLackRows() && (getRecovery().getStatus().dataLoss() != null || !serverLog.hasUnreturnedRecords()))
+        return serverLog.hasOutdatedLists()
                 || ((getRecovery().mayLackEvents(null) || serverLog.mayRowsReturn())
                         && userRooms.listJoinedRoomIds(userId).stream()
                                 .anyMatch(roomId -> isJoinMissing(userId, roomId)));

@@ -114,11 +114,11 @@ public final class AccountData {
             routes.addWriteRoute("PUT", prefix + "/account_data/{type}", this::putEntry);
         }
         String tagsPattern = "/user/{userId}/rooms/{roomId}/tags";
-        routes.addRoute(
-                "GET",
-                tagsPattern,
-                (request, session) -> Response.fromJson(renderTags(entries.findOrRetry(
-                        SessionRouter.requireOwnUserId(request, session), parseScope(request), TAG_TYPE))));
+        routes.addRoute("GET", tagsPattern, (request, session) -> {
+            String userId = SessionRouter.requireOwnUserId(request, session);
+            entries.requireCurrentLists();
+            return Response.fromJson(renderTags(entries.findLocal(userId, parseScope(request), TAG_TYPE)));
+        });
         routes.addWriteRoute(
                 "PUT",
                 tagsPattern + "/{tag}",
