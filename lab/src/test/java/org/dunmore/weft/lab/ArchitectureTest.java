@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab;
 
+import java.util.Set;
+import java.util.EnumSet;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -62,6 +64,39 @@ class ArchitectureTest {
                                 && Table.valueOf(access.getName()).getKind() == Table.Kind.REPLICATED)
                         .map(JavaAccess::getDescription))
                 .isEmpty();
+    }
+
+    /** After a data loss an absent row may exist. Each table is read through {@code ReplicatedTable}, or says why it need not be. */
+    @Test
+    void eachReplicatedTableHandlesUnknownRows() {
+        Set<Table> tables = EnumSet.noneOf(Table.class);
+        CLASSES.stream()
+                .filter(type -> callsConstructor(type, ReplicatedTable.class))
+                .flatMap(type -> type.getFieldAccessesFromSelf().stream())
+                .filter(access -> access.getTargetOwner().isEquivalentTo(Table.class))
+                .forEach(access -> tables.add(Table.valueOf(access.getName())));
+        // The reader asks ServerLogGate or RecoveryGate before it denies anything.
+        tables.addAll(List.of(Table.USER_ROOMS, Table.BACKUP_KEYS, Table.UPLOAD_HEADERS, Table.CITED_UPLOADS));
+        // A listener applies each row when it returns, and its absence destroys nothing.
+        tables.addAll(List.of(
+                Table.DEVICE_INBOXES,
+                Table.ERASURE_CODES,
+                Table.MAILBOX_PAYLOADS,
+                Table.OWN_DECLINES,
+                Table.OWN_RECEIPTS,
+                Table.ROOM_CHUNKS,
+                Table.ROOM_TOMBSTONES,
+                Table.TAG_SECRETS,
+                Table.UPLOAD_CHUNKS,
+                Table.VERIFIED_FORWARDS));
+        // The request must work in a split. Without the row, a retry creates a second room, and a join does not wait.
+        tables.addAll(List.of(Table.CREATED_ROOMS, Table.REQUESTED_WITHDRAWALS));
+        // The server log itself reads them.
+        tables.addAll(List.of(Table.IMPORTED_CREDENTIALS, Table.LOG_REPLICAS, Table.PREVIOUS_LOGS, Table.ROOM_SERVERS));
+
+        assertThat(Table.values())
+                .filteredOn(table -> table.getKind() == Table.Kind.REPLICATED)
+                .isSubsetOf(tables);
     }
 
     private static boolean callsConstructor(JavaClass caller, Class<?> target) {

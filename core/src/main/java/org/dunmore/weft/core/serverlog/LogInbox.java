@@ -17,13 +17,25 @@ import org.dunmore.weft.core.store.Table;
 public final class LogInbox {
     private static final int BATCH_RECORD_COUNT = 256;
 
+    /** Exists if this disk started empty after a loss, so that all its writes followed that loss. It outlasts the recovery. */
+    private static final byte[] STARTED_EMPTY_KEY = Table.DATA_LOSS.createKey(6);
+
     /** A key has the table, a class of records and a hash. One more byte marks {@link Entry#isWrittenAfterLoss}. */
     private static final int UNMARKED_KEY_BYTES = 1 + Integer.BYTES + 32;
 
-    /** {@code isWrittenAfterLoss} says that the replaced data wrote {@code record} while it knew that it lacked rows. */
+    /** {@code isWrittenAfterLoss} says that the replaced data wrote {@code record} after a loss that it knew of. */
     private record Entry(LogRecord record, boolean isWrittenAfterLoss) {}
 
     private LogInbox() {}
+
+    /** Records whether the disk of {@code store} has started empty after a loss. */
+    public static void setStartedEmpty(KeyValueStore store, boolean startedEmpty) {
+        if (startedEmpty) {
+            store.put(STARTED_EMPTY_KEY, new byte[0]);
+        } else {
+            store.delete(STARTED_EMPTY_KEY);
+        }
+    }
 
     /**
      * Copies the log of {@code source} to the inbox of a stopped server.
@@ -34,14 +46,14 @@ public final class LogInbox {
             KeyValueStore source, SigningKey serverKey, Consumer<Consumer<KeyValueStore>> batchWriter) {
         batchWriter.accept(target -> LogRepair.copyWithheldRows(source, target));
         LogCipher cipher = LogCipher.fromServerKey(serverKey);
-        boolean wasRecovering = source.get(Table.DATA_LOSS.createKey()) != null;
+        boolean followsLoss = source.get(Table.DATA_LOSS.createKey()) != null || source.get(STARTED_EMPTY_KEY) != null;
         Stream<Entry> entries = LogImport.findLogId(source) == null
                 ? streamUnversionedRecords(source).map(record -> new Entry(record, false))
                 : source.streamKeys(Table.LOG_INDEX.createKey())
                         .flatMap(key -> Stream.ofNullable(LogIndex.findIntactRecord(source, key, cipher))
                                 .map(record -> new Entry(
                                         record,
-                                        wasRecovering
+                                        followsLoss
                                                 && LogIndex.readEntry(source, key)
                                                         .authored())));
         Stream.of(

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.recovery;
 
+import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -50,6 +51,7 @@ public record DataLoss(Cause cause, long wallMillis) {
     public void writeTo(KeyValueStore store) {
         UncomparedPeers.deleteFrom(store);
         LostDirectory.deleteIfKept(store);
+        LogInbox.setStartedEmpty(store, cause == Cause.EMPTY_DIRECTORY);
         store.put(
                 Table.DATA_LOSS.createKey(),
                 new ByteWriter(32)

@@ -76,6 +76,18 @@ final class LocalFederation implements AutoCloseable {
 
     /** Creates and starts a server with open registration, and waits for its connection to a running server. */
     void addServer(String name) throws IOException, InterruptedException {
+        initializeServer(name);
+        startOnFreePorts(name);
+        waitUntil(() -> runningServers.size() == 1
+                || createAdminClient(name)
+                        .get("/status")
+                        .path("peers")
+                        .valueStream()
+                        .anyMatch(peer -> peer.path("connected").asBoolean()));
+    }
+
+    /** Creates the files of a server whose seeds are the running servers. */
+    void initializeServer(String name) throws IOException {
         List<Object> arguments = new ArrayList<>(List.of("init", name, "--dir", directory.resolve(name)));
         Stream.of("federation", "client", "admin")
                 .forEach(listener -> arguments.add("--" + listener + "-listen=" + ANY_LOOPBACK_PORT));
@@ -91,13 +103,6 @@ final class LocalFederation implements AutoCloseable {
                 getRootDirectory(),
                 directory.resolve(name).resolve("server.csr"));
         editConfig(name, "registration = \"closed\"", "registration = \"open\"\nrate_limit = false");
-        startOnFreePorts(name);
-        waitUntil(() -> runningServers.size() == 1
-                || createAdminClient(name)
-                        .get("/status")
-                        .path("peers")
-                        .valueStream()
-                        .anyMatch(peer -> peer.path("connected").asBoolean()));
     }
 
     /** Replaces each port 0 in a server's configuration with a reserved port, and starts the server. */

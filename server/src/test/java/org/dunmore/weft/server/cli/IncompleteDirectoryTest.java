@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.cli;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
@@ -36,6 +39,21 @@ class IncompleteDirectoryTest extends FederationFixture {
         federation.startServer("north");
 
         assertThatThrownBy(() -> federation.registerUser("north", "nurse")).hasMessageContaining("retry later");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "weft init of 0.4.0 leaves nothing that tells a first start from a wipe",
+            withExceptions = AssertionError.class)
+    void firstStartAfterAnEarlierInitIsNoLoss() throws Exception {
+        addSouth();
+        federation.stopServer("south");
+        federation.initializeServer("east");
+        Files.delete(directory.resolve("east/first-start"));
+
+        federation.startOnFreePorts("east");
+
+        assertThatCode(() -> federation.registerUser("east", "amina")).doesNotThrowAnyException();
     }
 
     private void awaitReplication(String serverName) throws InterruptedException {

@@ -90,9 +90,6 @@ class RecoveryProcedureTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a restore during the recovery keeps the passwords that were set after the loss",
-            withExceptions = AssertionError.class)
     void restoreAfterAnAcceptedLossLocksNoRecreatedAccount() throws Exception {
         recreateUserAfterAWipe();
         federation.createAdminClient("north").post("/data_loss/accept", Map.of());

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -122,6 +123,23 @@ class AccountMergeTest {
 
         assertThat(newcomer.get("/account/whoami").status()).isEqualTo(isReset ? 200 : 401);
         assertThat(restored.api.getAccounts().isLocked(newcomer.id)).isEqualTo(!isReset);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "on an empty disk, nothing tells a former user from a new one with the same name",
+            withExceptions = AssertionError.class)
+    void accountThatIsAddedOnAnEmptyDiskReadsNoLostRoomWithoutAReset() {
+        String roomId = getUser(lost, oldToken).createRoom("{}");
+        restored = new ApiFixture(lost, new MemoryStore());
+        createUser(restored, SPLIT_PASSWORD);
+        User newcomer = getUser(restored, logIn(restored, SPLIT_PASSWORD));
+
+        mergeLogs();
+        restored.pullFrom(lost, roomId);
+
+        assertThat(newcomer.get("/rooms/" + roomId + "/messages?dir=b").status())
+                .isNotEqualTo(200);
     }
 
     @Test
