@@ -1,7 +1,7 @@
 package org.dunmore.weft.federation;
 
-import java.util.function.Predicate;
 import java.util.Collection;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;

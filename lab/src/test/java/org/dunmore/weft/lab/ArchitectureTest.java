@@ -1,7 +1,5 @@
 package org.dunmore.weft.lab;
 
-import java.util.Set;
-import java.util.EnumSet;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -16,7 +14,9 @@ import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import com.tngtech.archunit.library.dependencies.SliceRule;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
@@ -84,6 +84,7 @@ class ArchitectureTest {
                 Table.MAILBOX_PAYLOADS,
                 Table.OWN_DECLINES,
                 Table.OWN_RECEIPTS,
+                Table.REPLACED_RECOVERY_KEYS,
                 Table.ROOM_CHUNKS,
                 Table.ROOM_TOMBSTONES,
                 Table.TAG_SECRETS,

@@ -1,6 +1,5 @@
 package org.dunmore.weft.core.serverlog;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.PageCache;
@@ -34,7 +34,12 @@ public final class ReplicatedStore implements KeyValueStore {
 
     /** Each write to these tables is a user's or an operator's decision, even if this disk already has its result. */
     private static final Set<Table> DECISION_TABLES = EnumSet.of(
-            Table.DEVICES, Table.REGISTRATION_TOKENS, Table.ACCOUNT_DATA, Table.PROFILES, Table.PUBLISHED_ROOMS, Table.UPLOAD_HEADERS);
+            Table.DEVICES,
+            Table.REGISTRATION_TOKENS,
+            Table.ACCOUNT_DATA,
+            Table.PROFILES,
+            Table.PUBLISHED_ROOMS,
+            Table.UPLOAD_HEADERS);
 
     /** The tables in which an earlier release deleted rows at a user's or an operator's request. */
     private static final Set<Table> DELETABLE_TABLES = EnumSet.of(
@@ -115,7 +120,8 @@ public final class ReplicatedStore implements KeyValueStore {
     /** Uses {@code resolver} for the rows of {@code table} whose key passes {@code selectsKey}, and the earlier one for the others. */
     public void addResolver(Table table, Predicate<byte[]> selectsKey, Conflict.Resolver resolver) {
         Conflict.Resolver earlier = resolvers.getOrDefault(table, Conflict::preferred);
-        setResolver(table, conflict -> (selectsKey.test(conflict.key()) ? resolver : earlier).resolveConflict(conflict));
+        setResolver(
+                table, conflict -> (selectsKey.test(conflict.key()) ? resolver : earlier).resolveConflict(conflict));
     }
 
     /** Returns whether the log has any version of the row {@code key}, without reading its value. */

@@ -1,10 +1,10 @@
 package org.dunmore.weft.federation.peer;
 
-import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.MalformedDataException;

@@ -1,8 +1,8 @@
 package org.dunmore.weft.federation.peer;
 
-import java.util.function.Predicate;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;

@@ -1,8 +1,8 @@
 package org.dunmore.weft.federation.recovery;
 
-import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;

@@ -74,6 +74,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private final List<Runnable> completionListeners = new ArrayList<>();
     private final ReplicaSelector selector;
     private final LockedLogs lockedLogs;
+    private final RecoveryKeys recoveryKeys;
     private final RoomArchive archive;
     private final UploadBudget uploadBudget;
     private final Replica.Owner replicaOwner = new ReplicaOwner();
@@ -113,6 +114,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         selector = new ReplicaSelector(context, peers.getDirectory(), replicas);
         completeness = new LogCompleteness(context, peers.getDirectory(), recovery, roster);
         roomServers = new RoomServerSet(context, this::handlePeerChanged);
+        recoveryKeys = new RecoveryKeys(store, () -> handleChange(RecordId.HEADER));
         lockedLogs = new LockedLogs(context, recovery::suspectLoss);
         archive = new RoomArchive(context, peers::isStorageAvailable, replicator, this::detectReturnedEvents);
         uploadBudget = new UploadBudget(context, replicas.values(), replicator::getLastBulkMillis);
@@ -141,8 +143,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     /** Sets the public key of the operator's {@link RecoveryKey}, or null if there is none. */
     public void setRecoveryKey(@Nullable ServerKey publicKey) {
-        store.setRecoveryKey(publicKey);
-        handleChange(RecordId.HEADER);
+        recoveryKeys.setConfiguredKey(publicKey);
     }
 
     public LockedLogs getLockedLogs() {
@@ -170,7 +171,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                         .toList(),
                 store.hasRecoveryKey(),
                 lockedLogs.listGenerations(),
-                !mayRowsReturn(),
+                // The short search of a first start is no loss.
+                !mayRowsReturn() || (recovery.findLossId() == null && !lockedLogs.hasLockedLog()),
                 completeness.listUnansweredNames(),
                 selector.listUnsupportedNames());
     }
@@ -202,6 +204,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             return !completeness.hasAllAnswers() || hasUnreturnedRecords() || !areRoomsReady();
         }
         return lockedLogs.hasLockedLog() || (!recovery.isLossSuspected() && isSearching());
+    }
+
+    @Override
+    public boolean hasOutdatedLists() {
+        return recovery.hasOldDisk() && mayLackRows();
     }
 
     @Override
@@ -417,7 +424,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 completeness.setComplete(true);
             }
         }
-        boolean isReportDue = (!hasReportedCompletion && !mayLackRows()) || (!hasReportedAllAnswers && !mayRowsReturn());
+        boolean isReportDue =
+                (!hasReportedCompletion && !mayLackRows()) || (!hasReportedAllAnswers && !mayRowsReturn());
         hasReportedCompletion = !mayLackRows();
         hasReportedAllAnswers = !mayRowsReturn();
         if (isReportDue) {

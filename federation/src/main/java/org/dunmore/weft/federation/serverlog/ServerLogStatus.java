@@ -10,7 +10,7 @@ import org.dunmore.weft.core.store.Table;
  * @param uncopiedCounts the records that no replica has confirmed, for each table that has any
  * @param unarchivedRoomCount the rooms without another server whose latest events are not in the log, because that is full
  * @param lockedGenerations the previous keys whose logs await the recovery key
- * @param complete false while {@link ServerLogGate#mayRowsReturn}
+ * @param complete false while {@link ServerLogGate#mayRowsReturn} after a loss
  * @param awaitedServerNames the servers that must answer before the log is complete
  * @param unsupportedServerNames the contacted servers whose release stores no logs
  */

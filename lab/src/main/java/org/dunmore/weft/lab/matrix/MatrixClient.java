@@ -62,10 +62,9 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
     public CompletableFuture<Boolean> checkLogin() {
         return getBytes("/account/whoami")
                 .thenApply(_ -> true)
-                .exceptionallyCompose(failure ->
-                        HttpStatusException.getStatus(failure) == 401
-                                ? CompletableFuture.completedFuture(false)
-                                : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> HttpStatusException.getStatus(failure) == 401
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Creates a public room with shared history and returns its ID. A null {@code version} selects the default. */

@@ -48,7 +48,8 @@ final class AdminClient implements AutoCloseable {
         if (response.statusCode() == 404 || response.statusCode() == 503) {
             openResponse(server, createRequest(server, "/users").POST(body)).close();
             // The reset confirms the owner, so that the account is not locked when the lost one returns.
-            openResponse(server, createRequest(server, "/users/reset_password").POST(body)).close();
+            openResponse(server, createRequest(server, "/users/reset_password").POST(body))
+                    .close();
         } else if (response.statusCode() != 200) {
             throw createStatusError(server, reset, response.statusCode(), response.body());
         }

@@ -1,14 +1,11 @@
 package org.dunmore.weft.lab.scenario;
 
-import org.dunmore.weft.lab.matrix.HttpStatusException;
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletionException;
-import java.time.Duration;
 import static org.dunmore.weft.lab.scenario.RunContext.convertToSeconds;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,8 +15,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.dunmore.weft.lab.cluster.Cluster;
 import org.dunmore.weft.lab.cluster.IndexRanges;
 import org.dunmore.weft.lab.load.Accounts;
@@ -33,6 +32,7 @@ import org.dunmore.weft.lab.load.SyncClients;
 import org.dunmore.weft.lab.load.Tasks;
 import org.dunmore.weft.lab.load.Topology;
 import org.dunmore.weft.lab.load.TrafficGenerator;
+import org.dunmore.weft.lab.matrix.HttpStatusException;
 import org.dunmore.weft.lab.matrix.MatrixClient;
 import org.dunmore.weft.lab.network.Link;
 import org.dunmore.weft.lab.network.LinkTable;
@@ -380,7 +380,8 @@ final class StepExecutor {
         Tasks.processItems(candidates, Integer.MAX_VALUE, server -> {
             Accounts accounts = context.accounts();
             Topology started = topology.withKilled(servers, false);
-            boolean reachesAll = IntStream.range(0, context.scenario().population().serverCount())
+            boolean reachesAll = IntStream.range(
+                            0, context.scenario().population().serverCount())
                     .allMatch(other -> other == server || started.isLinked(server, other));
             for (int user : context.scenario().population().listUsersOf(server)) {
                 if (!awaitLogin(accounts.getClient(user), reachesAll)) {

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.cli;
 
-import org.dunmore.weft.federation.recovery.LostDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.archive.HostedChunks;
 import org.dunmore.weft.federation.invite.ReportTable;
 import org.dunmore.weft.federation.media.ErasedFiles;
+import org.dunmore.weft.federation.recovery.LostDirectory;
 import org.dunmore.weft.federation.serverlog.HostedLogMerge;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.client.account.UnverifiedAccounts;

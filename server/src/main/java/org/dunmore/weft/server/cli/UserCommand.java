@@ -156,7 +156,9 @@ final class UserCommand {
     private JsonNode createUser(JsonClient client, Map<String, Object> account) {
         JsonNode response = client.post("/users", account);
         if (response.has("warning")) {
-            spec.commandLine().getErr().println("weft: " + response.get("warning").asString());
+            spec.commandLine()
+                    .getErr()
+                    .println("weft: " + response.get("warning").asString());
         }
         return response;
     }

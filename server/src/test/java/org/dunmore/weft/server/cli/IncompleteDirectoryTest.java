@@ -1,14 +1,14 @@
 package org.dunmore.weft.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import java.nio.file.Files;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a dead disk, the directory of a server lacks its only replica, which is stopped. */
 @Tag("slow")

@@ -47,7 +47,6 @@ class SharedRoomRecoveryTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "each start publishes the key of recovery.pub", withExceptions = AssertionFailedError.class)
     void outdatedPublicKeyFileDoesNotReinstateAReplacedRecoveryKey() throws Exception {
         Path file = directory.resolve("north/recovery.pub");
         byte[] outdatedContent = Files.readAllBytes(file);

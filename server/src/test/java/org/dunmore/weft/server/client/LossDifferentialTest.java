@@ -62,7 +62,9 @@ class LossDifferentialTest {
                 LogInbox.mergeRecords(restored.gateway.replicatedStore);
             }));
         }
-        for (String roomId : missingRoomIds.stream().sorted(Comparator.comparing(lostRoomIds::indexOf)).toList()) {
+        for (String roomId : missingRoomIds.stream()
+                .sorted(Comparator.comparing(lostRoomIds::indexOf))
+                .toList()) {
             steps.add(() -> {
                 restored.pullFrom(control, roomId);
                 ApiFixture.runOnLoop(() -> missingRoomIds.remove(roomId));
@@ -121,7 +123,8 @@ class LossDifferentialTest {
         for (User user : List.of(amal, bo)) {
             putAndRead(user, "/user/USER/account_data/org.example", "{'value':1}");
             putAndRead(user, "/pushrules/global/content/water", "{'pattern':'water','actions':['notify']}");
-            user.put("/user/" + user.id + "/rooms/" + earlyRoomId + "/tags/u.lost", "{}").assertOk();
+            user.put("/user/" + user.id + "/rooms/" + earlyRoomId + "/tags/u.lost", "{}")
+                    .assertOk();
         }
         User di = control.registerUser("di");
         di.put("/profile/" + di.id + "/displayname", "{'displayname':'Di'}").assertOk();

@@ -1,9 +1,9 @@
 package org.dunmore.weft.server.client;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
@@ -38,12 +38,14 @@ class LostSettingsTest {
         String tagsPath = "/user/" + amal.id + "/rooms/" + roomId + "/tags";
         String directPath = "/user/" + amal.id + "/account_data/m.direct";
         String profilePath = "/profile/" + amal.id;
-        List.of("u.changed", "u.deleted").forEach(tag -> amal.put(tagsPath + "/" + tag, "{}").assertOk());
+        List.of("u.changed", "u.deleted")
+                .forEach(tag -> amal.put(tagsPath + "/" + tag, "{}").assertOk());
         amal.put(profilePath + "/displayname", "{'displayname':'Amal'}").assertOk();
         ApiFixture restored = restoreBackup(lost.store);
         amal.put(tagsPath + "/u.changed", "{'order':1}").assertOk();
         amal.delete(tagsPath + "/u.deleted", "").assertOk();
-        List.of("u.lost", "u.unwanted").forEach(tag -> amal.put(tagsPath + "/" + tag, "{}").assertOk());
+        List.of("u.lost", "u.unwanted")
+                .forEach(tag -> amal.put(tagsPath + "/" + tag, "{}").assertOk());
         amal.put(directPath, "{'@bo:a.test':['!a']}").assertOk();
         amal.put(profilePath + "/avatar_url", "{'avatar_url':'mxc://a.test/a'}").assertOk();
         amal.put(profilePath + "/displayname", "{'displayname':'Lost'}").assertOk();

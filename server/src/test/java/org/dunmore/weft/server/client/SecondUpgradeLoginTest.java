@@ -7,7 +7,6 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
-import org.opentest4j.AssertionFailedError;
 import tools.jackson.databind.node.ObjectNode;
 
 /** An operator upgrades from data format 6, returns to it with the backup, and upgrades again. */

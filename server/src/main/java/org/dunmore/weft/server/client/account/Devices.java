@@ -165,7 +165,8 @@ public final class Devices {
         if (device != null && isValid(device, account)) {
             revokeToken(device);
         } else {
-            // A merge ends a login without deleting its keys, messages and pushers, which the new login must not inherit.
+            // A merge ends a login without deleting its keys, messages and pushers, which the new login must not
+            // inherit.
             if (device != null) {
                 deleteDevice(userId, deviceId);
             } else {

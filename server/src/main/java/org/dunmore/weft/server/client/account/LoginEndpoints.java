@@ -200,7 +200,10 @@ public final class LoginEndpoints {
         return runAfterPasswordCheck(
                 body,
                 session,
-                () -> accounts.changePassword(session.userId(), newPassword, deviceId -> !logsOutDevices || deviceId.equals(session.deviceId())));
+                () -> accounts.changePassword(
+                        session.userId(),
+                        newPassword,
+                        deviceId -> !logsOutDevices || deviceId.equals(session.deviceId())));
     }
 
     private Response renameDevice(Request request, Session session) {

@@ -56,7 +56,11 @@ public final class EditedFields {
             SequencedSet<Integer> hashes = readHashes(key);
             names.forEach(name -> hashes.addLast(name.hashCode()));
             ByteWriter value = new ByteWriter();
-            hashes.reversed().stream().limit(MAX_FIELD_COUNT).toList().reversed().forEach(value::writeInt);
+            hashes.reversed().stream()
+                    .limit(MAX_FIELD_COUNT)
+                    .toList()
+                    .reversed()
+                    .forEach(value::writeInt);
             store.put(createKey(key), value.toByteArray());
         }
     }

@@ -1,10 +1,10 @@
 package org.dunmore.weft.server.client.keys;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
@@ -90,7 +90,8 @@ final class DeferredWildcards {
         if (!returnedIds.isEmpty()) {
             storeMessage(
                     key,
-                    Stream.concat(servedDeviceIds.stream(), returnedIds.stream()).toList(),
+                    Stream.concat(servedDeviceIds.stream(), returnedIds.stream())
+                            .toList(),
                     source,
                     event);
         }

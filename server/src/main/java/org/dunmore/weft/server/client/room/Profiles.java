@@ -1,8 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.server.client.common.JsonTable;
-import org.dunmore.weft.server.client.common.EditedFields;
-import org.dunmore.weft.core.serverlog.Conflict;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,12 +14,15 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.serverlog.Conflict;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.EditedFields;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.http.MatrixException;

@@ -48,7 +48,8 @@ public final class RoomDirectory {
 
     public void addRoutes(SessionRouter routes) {
         routes.addRoute("GET", "/directory/list/room/{roomId}", (request, _) -> {
-            boolean isPublished = publishedRooms.isPublishedOrRetry(getRoom(request).getId());
+            boolean isPublished =
+                    publishedRooms.isPublishedOrRetry(getRoom(request).getId());
             return Response.fromJson(JsonFields.createObject().put("visibility", isPublished ? "public" : "private"));
         });
         routes.addWriteRoute("PUT", "/directory/list/room/{roomId}", (request, session) -> {

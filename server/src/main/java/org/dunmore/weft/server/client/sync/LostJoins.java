@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.sync;
 
-import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -9,6 +8,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
 
 /** Records the joins of local users in the server log, and so knows after a loss which of them other servers have yet to return. */

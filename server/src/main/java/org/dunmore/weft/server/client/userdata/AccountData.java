@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.userdata;
 
-import org.dunmore.weft.server.client.common.EditedFields;
-import org.dunmore.weft.core.serverlog.Conflict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +8,14 @@ import java.util.function.BiConsumer;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.serverlog.Conflict;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.Counter;
+import org.dunmore.weft.server.client.common.EditedFields;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.LruMap;
@@ -71,7 +71,9 @@ public final class AccountData {
         positions = new JsonTable(store, Table.ACCOUNT_DATA_POSITIONS);
         edits = new EditedFields(context, Table.ACCOUNT_DATA);
         store.addResolver(
-                Table.ACCOUNT_DATA, key -> SettingsMap.findMap(JsonTable.decodeKey(key)[2]) != null, this::mergeEntries);
+                Table.ACCOUNT_DATA,
+                key -> SettingsMap.findMap(JsonTable.decodeKey(key)[2]) != null,
+                this::mergeEntries);
         entries.addReturnListener(key -> {
             usagesByUser.remove(key[0]);
             publishChange(key[0], key[1], key[2], stream.incrementAndGet());
@@ -217,10 +219,7 @@ public final class AccountData {
 
     /** {@code editedNames} are settings of a {@link SettingsMap} that the user has chosen, even if they are unchanged on this disk. */
     void storeEntry(String userId, String scope, String type, ObjectNode content, String... editedNames) {
-        JsonFields.requireSize(
-                "the account data",
-                JsonFields.serializeValue(content),
-                getMaxContentBytes(type));
+        JsonFields.requireSize("the account data", JsonFields.serializeValue(content), getMaxContentBytes(type));
         ObjectNode replaced = entries.findLocal(userId, scope, type);
         if (replaced == null) {
             entries.requireCountBelow(MAX_ENTRIES_PER_USER, "account data events for a user", userId);
@@ -296,7 +295,8 @@ public final class AccountData {
         if (value != null && value.hasNonNull("order") && !value.get("order").isNumber()) {
             throw MatrixException.createBadJsonError("order must be a number");
         }
-        ObjectNode content = renderTags(entries.findLocal(SessionRouter.requireOwnUserId(request, session), parseScope(request), TAG_TYPE));
+        ObjectNode content = renderTags(
+                entries.findLocal(SessionRouter.requireOwnUserId(request, session), parseScope(request), TAG_TYPE));
         if (value == null) {
             content.withObjectProperty("tags").remove(tag);
         } else {

@@ -113,7 +113,12 @@ public final class PushRuleEndpoints {
             throw MatrixException.createTooLargeError("the enabled push rules would have " + conditionCount
                     + " conditions; the limit is " + MAX_CONDITION_COUNT);
         }
-        accountData.storeEntry(session.userId(), AccountData.GLOBAL_SCOPE, PushRules.EVENT_TYPE, changes, SettingsMap.formatRuleName(parseKind(request).getJsonName(), request.getPathParameter("ruleId")));
+        accountData.storeEntry(
+                session.userId(),
+                AccountData.GLOBAL_SCOPE,
+                PushRules.EVENT_TYPE,
+                changes,
+                SettingsMap.formatRuleName(parseKind(request).getJsonName(), request.getPathParameter("ruleId")));
         return Response.EMPTY_OBJECT;
     }
 

@@ -1,7 +1,7 @@
 package org.dunmore.weft.server.client.userdata;
 
-import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.push.PushRules;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 

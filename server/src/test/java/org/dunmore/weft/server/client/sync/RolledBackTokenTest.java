@@ -68,7 +68,10 @@ class RolledBackTokenTest extends TwoServerRoom {
         MemoryStore backup = west.copyStore();
         String token = alice.get("/sync").assertOk().required("next_batch").asString();
         alice.setMembership(room, alice, "leave");
-        token = alice.get("/sync?since=" + token).assertOk().required("next_batch").asString();
+        token = alice.get("/sync?since=" + token)
+                .assertOk()
+                .required("next_batch")
+                .asString();
         healServers();
         west.restoreBackup(backup);
         west.pullFrom(east, room);
