@@ -63,7 +63,7 @@ class LossDifferentialTest {
             }));
         }
         for (String roomId : missingRoomIds.stream()
-                .sorted(Comparator.comparing(lostRoomIds::indexOf))
+                .sorted(Comparator.comparingInt(lostRoomIds::indexOf))
                 .toList()) {
             steps.add(() -> {
                 restored.pullFrom(control, roomId);
