@@ -9,13 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedImportTest extends FederationFixture {
     private static final String ALIAS_PATH = "/directory/room/%23ward:north";
 
     @Test
-    @ExpectedToFail(value = "the import ignores removals from a predecessor", withExceptions = AssertionError.class)
     void kickedUserIsNotJoinedToTheReplacementRoom() throws Exception {
         alice.sendRequest("PUT", ALIAS_PATH, Map.of("room_id", roomId));
         Path file = writeTable("username,rooms\nidris,#ward:north");

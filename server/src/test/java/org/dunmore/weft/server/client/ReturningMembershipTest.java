@@ -31,9 +31,6 @@ class ReturningMembershipTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a leave stores nothing while the state shows the user's earlier leave",
-            withExceptions = AssertionFailedError.class)
     void leaveAfterACanceledRejoinHolds() {
         member.post(roomPath + "/leave", "{}").assertOk();
         demoteModeratorInASplit();

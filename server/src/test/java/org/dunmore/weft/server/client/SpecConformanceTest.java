@@ -61,7 +61,6 @@ class SpecConformanceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a join copies only the reason from its request", withExceptions = AssertionError.class)
     void joinKeepsCustomContent() {
         bo.post("/join/" + roomId, "{'org.example.role':'nurse'}").assertOk();
 

@@ -71,7 +71,7 @@ class WaitingJoinTest {
     /** The fixture has no request pool, which is also the case after a disconnect. */
     @Test
     void bodiesOfWaitingJoinsAreLimitedForEachUser() {
-        String body = "{'padding':'" + "x".repeat(250_000) + "'}";
+        String body = "{'third_party_signed':'" + "x".repeat(250_000) + "'}";
         List<CompletableFuture<Reply>> joins = IntStream.range(0, 100)
                 .mapToObj(_ -> bo.startRequest("POST", "/join/" + roomId, body))
                 .toList();
@@ -166,7 +166,8 @@ class WaitingJoinTest {
         join.join().assertError(429, "M_LIMIT_EXCEEDED");
     }
 
+    /** The padding is in a parameter that does not enter the member event. */
     private static String createPaddedBody(int byteCount) {
-        return "{'padding':'" + "x".repeat(byteCount - "{'padding':''}".length()) + "'}";
+        return "{'third_party_signed':'" + "x".repeat(byteCount - "{'third_party_signed':''}".length()) + "'}";
     }
 }

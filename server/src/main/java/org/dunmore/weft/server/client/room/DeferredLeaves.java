@@ -27,8 +27,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The leaves of users who were already kicked or banned, which the authorization rules refuse. A heal can cancel that
- * removal, so each is stored, and written if the user's earlier membership returns.
+ * The leaves of users who were already kicked or banned, or whose join a merge has canceled, which the authorization rules refuse.
+ * A heal can undo that, so each is stored, and written if the user's earlier membership returns.
  */
 final class DeferredLeaves {
     private static final int MAX_REASON_BYTES = 1024;
@@ -86,10 +86,10 @@ final class DeferredLeaves {
         }
     }
 
-    /** Records the leave unless the user's member event is the user's own. A null {@code reason} keeps an earlier one. */
+    /** Records the leave if a merge can return a membership of the user. A null {@code reason} keeps an earlier one. */
     void addLeave(Room room, String userId, @Nullable String reason) {
         StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        if (member == null || member.getSender().equals(userId) || Memberships.isPresent(member.getMembership())) {
+        if ((member != null && Memberships.isPresent(member.getMembership())) || !mayReturn(room, userId, member)) {
             return;
         }
         JsonFields.requireMaxBytes("reason", Objects.requireNonNullElse(reason, ""), MAX_REASON_BYTES);
@@ -99,6 +99,17 @@ final class DeferredLeaves {
                 userId,
                 room.getLength(),
                 reason == null && earlier != null ? earlier.path("reason").stringValue(null) : reason);
+    }
+
+    /** Only the user's own leave is final, and only for the joins and invites that precede it. */
+    private static boolean mayReturn(Room room, String userId, @Nullable StateEvent member) {
+        boolean hasLeft = member != null && member.getSender().equals(userId);
+        StateGraph graph = room.getStateGraph();
+        return graph.listEventsOfKey(EventTypes.MEMBER, userId).reversed().stream()
+                .anyMatch(event -> Memberships.isPresent(event.getMembership())
+                        && !(hasLeft
+                                && graph.includesEvent(
+                                        Objects.requireNonNull(member).getFrontierBefore(), event)));
     }
 
     /** The leave ends the joins and invites that began before {@code endPosition}. Their IDs are valid in any copy of the room. */

@@ -20,6 +20,7 @@ import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Join, leave, forget, invite, kick, ban and unban. */
 public final class MembershipEndpoints {
@@ -167,11 +168,21 @@ public final class MembershipEndpoints {
                 .thenAccept(room -> {
                     routes.requireValidToken(session.tokenHash());
                     memberships.encryptionPolicy.checkJoin(room, session.userId());
-                    memberships.joinRoom(room, session.userId(), parseReason(request));
+                    memberships.joinRoom(room, session.userId(), parseJoinProperties(request));
                 });
         memberships.pendingJoins.addJoin(session.userId(), request.getPathParameter("roomId"), roomId, outcome);
         return outcome.thenApply(
                 _ -> Response.fromJson(JsonFields.createObject().put("room_id", roomId.toString())));
+    }
+
+    /** Omits the parameters that are no content, and the marks that only a server writes. */
+    private static ObjectNode parseJoinProperties(Request request) {
+        ObjectNode properties = JsonFields.parseOptionalBody(request).object();
+        properties.remove(List.of("third_party_signed", "join_authorised_via_users_server"));
+        properties
+                .properties()
+                .removeIf(entry -> entry.getValue().isNull() || entry.getKey().startsWith("org.dunmore.weft."));
+        return properties;
     }
 
     private static @Nullable String parseReason(Request request) {

@@ -1,8 +1,10 @@
 package org.dunmore.weft.server.client.room;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.Json;
@@ -14,6 +16,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.view.Declines;
+import org.dunmore.weft.core.view.RoomMoves;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
@@ -108,9 +111,14 @@ public final class Memberships {
         return pendingJoins.failIfLeft(userId, deferredLeaves.suspendLeave(roomId, userId, history), Room::getId);
     }
 
-    void joinRoom(Room room, String userId, @Nullable String reason) {
+    void joinRoom(Room room, String userId) {
+        joinRoom(room, userId, JsonFields.createObject());
+    }
+
+    /** The event gets {@code properties}, except for those that the server sets. */
+    void joinRoom(Room room, String userId, ObjectNode properties) {
         if (!RoomAccess.isJoined(room, userId)) {
-            changeMembership(room, userId, userId, Membership.JOIN, reason);
+            authorMemberEvent(room, userId, userId, properties.setAll(createContent(userId, Membership.JOIN)));
         }
         confirmJoin(room.getId(), userId);
     }
@@ -119,13 +127,26 @@ public final class Memberships {
         if (!accounts.canBeMember(userId)) {
             throw MatrixException.createForbiddenError("user " + userId + " is deactivated");
         }
-        if (!allowsRejoin
-                && room.getCurrentState().get(EventTypes.MEMBER, userId) != null
-                && getShownMembership(room, userId) == Membership.LEAVE) {
+        if (!allowsRejoin && hasDeparted(room, userId)) {
             throw MatrixException.createForbiddenError(
                     "user " + userId + " has left the room or was removed; \"weft user join\" joins them again");
         }
-        joinRoom(room, userId, null);
+        joinRoom(room, userId);
+    }
+
+    /** An upgrade copies no leave, so the newest room of the chain that names the user decides. */
+    private boolean hasDeparted(Room room, String userId) {
+        return Stream.iterate(room, Objects::nonNull, this::findClaimedPredecessor)
+                .limit(UpgradeLinks.MAX_LINK_COUNT)
+                .filter(listed -> listed.getCurrentState().get(EventTypes.MEMBER, userId) != null)
+                .findFirst()
+                .map(listed -> getShownMembership(listed, userId) == Membership.LEAVE)
+                .orElse(false);
+    }
+
+    private @Nullable Room findClaimedPredecessor(Room room) {
+        RoomId predecessorId = RoomMoves.findPredecessorId(room);
+        return predecessorId == null ? null : context.rooms().findRoom(predecessorId);
     }
 
     /** Records that the user's own request to join has succeeded, which replaces any earlier request to leave. */

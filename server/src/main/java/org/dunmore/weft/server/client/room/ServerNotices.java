@@ -77,7 +77,7 @@ public final class ServerNotices {
                         null,
                         _ -> context.config().client().defaultRoomVersion(),
                         memberships));
-        memberships.joinRoom(room, userId, null);
+        memberships.joinRoom(room, userId);
         roomsByUser.put(JsonFields.createObject().put("room_id", room.getId().toString()), userId);
         roomTagger.accept(userId, room.getId());
         return room;
