@@ -16,7 +16,7 @@ Three more were examined:
 |---|---|
 | Rows that grant no access keep their last readable value after damage without a mirror | [Unavoidable](withheld-rows.md#limits). A stale entry of the upload list fetches no erased file: by its code, `MediaService.openFile` fetches only through a citation that is shown. That has no test |
 | A predecessor's lost invite, or lost and erased join, is not hidden from the account's next holder | [Fixed](permanent-user-ids.md#stored-data). The account's row did have a record |
-| A departed top-level server that may hold a revocation blocks an erasure | [Open, because a fix needs a new request](#a-departed-top-level-server-holds-a-revocation) |
+| A departed top-level server that may hold a revocation blocks an erasure | [Fixed by a new field of the request](#a-departed-top-level-server-holds-a-revocation) |
 
 One record check of `c93ed7f8` reported two downloads with status 200 whose file was redacted or whose bytes differed. Its output does not say which. The faults included wipes, restores and damage to both copies.
 Two further runs of that seed had no violation.
@@ -66,4 +66,4 @@ An origin holds a moderator's redaction and has left. The top-level server left 
 In the other it demotes another user, and an honest server asks. The top-level server sees the same request in both, with heads but no sender, and may not send the demotion, which the origin has no right to read. So the origin receives the same bytes,
 and if it signs in the second run, it erases a text in the first whose redaction is canceled.
 
-This holds only for the present messages. A request that named the redactions' senders would separate the runs.
+That held for the messages of 0.4.0. The request [now names](bugs/unrelated-demotion-blocks-erasure.md) the users on whom the redactions depend, which separates the runs.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a server keeps of a room in which it wrote, and whose copy it has deleted on purpose (docs/reference/disk-space.md).
  *
- * @param ownHeadIds the ends of this server's chains, which a new copy must hold before the server writes again
+ * @param ownHeadIds the ends of this server's chains and its removal, which a new copy must hold before the server writes again
  * @param topLevelServerNames the servers that may request the erasure of this server's events
  */
 public record RoomTombstone(List<EventId> ownHeadIds, List<String> topLevelServerNames) {

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
@@ -89,7 +90,8 @@ public final class Eraser {
         this.views = views;
         quarantineMillis = quarantine.toMillis();
         timers = new StoredTimers(context, storageAvailable, gateway.getRecovery()::isLossSuspected);
-        timeouts = new TopLevelTimeouts(context, pulls, topLevelServers, timers, quarantineMillis);
+        timeouts = new TopLevelTimeouts(
+                context, pulls, topLevelServers, timers, quarantineMillis, this::streamQueuedRedactions);
         jobs = new BackgroundJobs(context.scheduler(), storageAvailable);
         confirmer = new ProofPublisher(
                 context,
@@ -122,6 +124,7 @@ public final class Eraser {
         new ProofPulls(context, gateway, pulls, jobs, index, announcer, receivedProofs, notices, timeouts)
                 .startPulling();
         announcer.startAnnouncing();
+        new EditEraser(context, views, signer).startErasing(jobs);
         SupersededEvents.startErasing(context, signer, jobs);
         RetentionEnforcer enforcer =
                 new RetentionEnforcer(context, gateway, views, jobs, timers, signer, quarantineMillis);
@@ -141,14 +144,18 @@ public final class Eraser {
                         timers,
                         topLevelServers,
                         quarantineMillis,
-                        usage.addCondition(
-                                room -> !confirmer.hasEntry(room, redaction -> targetsOwnEvent(room, redaction))))
+                        usage.addCondition(room ->
+                                streamQueuedRedactions(room).noneMatch(redaction -> targetsOwnEvent(room, redaction))))
                 .startDeleting();
     }
 
     /** Completes once the fetched history of a room may be shown, because its expired messages are hidden. */
     public CompletableFuture<Void> fetchExpiry(RoomId roomId, List<Connection> connections) {
         return expiryPulls.fetchExpiry(roomId, connections);
+    }
+
+    private Stream<StoredEvent> streamQueuedRedactions(Room room) {
+        return confirmer.streamEntries(room);
     }
 
     private boolean targetsOwnEvent(Room room, StoredEvent redaction) {

@@ -7,6 +7,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
@@ -130,13 +133,19 @@ public final class ForgottenRoomDeleter {
         return topLevelServers.getServerNames(room).isEmpty()
                 || gateway.getPeerStatuses().stream()
                         .anyMatch(peer -> peer.releaseKnown()
-                                && peer.missingRoomVersions().isEmpty()
+                                && !peer.missingRoomVersions().contains(RoomVersion.WEFT_2)
                                 && topLevelServers.includesServer(room, peer.name()));
     }
 
     private void deleteRoom(Room room) {
         new RoomTombstone(
-                        OwnEventDelivery.findHeadIds(room, context.getServerName()).stream()
+                        Stream.concat(
+                                        IntStream.of(room.getServers().findRemovalPosition(context.getServerName()))
+                                                .filter(position -> position >= 0)
+                                                .mapToObj(position ->
+                                                        room.getEvent(position).getId()),
+                                        OwnEventDelivery.findHeadIds(room, context.getServerName()).stream())
+                                .distinct()
                                 .limit(MAX_LIST_LENGTH)
                                 .toList(),
                         topLevelServers.getServerNames(room).stream()

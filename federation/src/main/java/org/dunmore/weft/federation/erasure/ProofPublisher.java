@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
@@ -108,9 +108,9 @@ final class ProofPublisher {
         return isQueued(room, position) ? timers.measureElapsedMillis(createKey(room, position)) : 0;
     }
 
-    boolean hasEntry(Room room, Predicate<StoredEvent> filter) {
+    Stream<StoredEvent> streamEntries(Room room) {
         return context.store().listKeys(table.createKey(room.getNumber())).stream()
-                .anyMatch(key -> filter.test(room.getEvent(Table.getKeyPart(key, 2))));
+                .map(key -> room.getEvent(Table.getKeyPart(key, 2)));
     }
 
     void reevaluateEntries() {

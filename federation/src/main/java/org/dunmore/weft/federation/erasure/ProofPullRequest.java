@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.erasure;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -9,9 +10,11 @@ import org.dunmore.weft.core.crypto.Sha256;
  * The payload of a request for proofs (docs/spec/erasure.md).
  *
  * @param headWords the first 8 bytes of the ID of each branch's head in the requester's copy
+ * @param userHashes the {@link #hashUser} of each user on whose rights the requester's waiting redactions may depend, or empty for all users
  */
-record ProofPullRequest(List<Long> headWords, Cursor cursor) {
+record ProofPullRequest(List<Long> headWords, Cursor cursor, List<Long> userHashes) {
     static final int MAX_HEAD_COUNT = 2048;
+    static final int MAX_USER_COUNT = 256;
 
     /**
      * How far a requester has read one source's erasure events.
@@ -31,15 +34,32 @@ record ProofPullRequest(List<Long> headWords, Cursor cursor) {
     }
 
     static ProofPullRequest read(ByteReader in) {
-        return new ProofPullRequest(in.readList(MAX_HEAD_COUNT, "head count", ByteReader::readLong), Cursor.read(in));
+        return new ProofPullRequest(
+                in.readList(MAX_HEAD_COUNT, "head count", ByteReader::readLong),
+                Cursor.read(in),
+                in.getRemaining() == 0 ? List.of() : in.readList(MAX_USER_COUNT, "user count", ByteReader::readLong));
+    }
+
+    static long hashUser(String userId) {
+        return ByteReader.getLong(Sha256.hash(userId.getBytes(StandardCharsets.UTF_8)), 0);
+    }
+
+    boolean mayDependOnUser(String userId) {
+        return userHashes.isEmpty() || userHashes.contains(hashUser(userId));
     }
 
     byte[] encodePayload() {
-        return cursor.write(new ByteWriter().writeList(headWords, (word, out) -> out.writeLong(word)))
+        ByteWriter payload = writeHeadsAndCursor();
+        return (userHashes.isEmpty() ? payload : payload.writeList(userHashes, (hash, out) -> out.writeLong(hash)))
                 .toByteArray();
     }
 
+    private ByteWriter writeHeadsAndCursor() {
+        return cursor.write(new ByteWriter().writeList(headWords, (word, out) -> out.writeLong(word)));
+    }
+
+    /** Omits {@link #userHashes}, which release 0.4.0 does not read. */
     long computeHash() {
-        return ByteReader.getLong(Sha256.hash(encodePayload()), 0);
+        return ByteReader.getLong(Sha256.hash(writeHeadsAndCursor().toByteArray()), 0);
     }
 }

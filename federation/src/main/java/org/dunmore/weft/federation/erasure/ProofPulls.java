@@ -248,7 +248,8 @@ final class ProofPulls implements PullTopic {
         byte[] cursor = context.store().get(createCursorKey(room, source));
         return new ProofPullRequest(
                 headWords,
-                cursor == null ? ProofPullRequest.Cursor.START : ProofPullRequest.Cursor.read(new ByteReader(cursor)));
+                cursor == null ? ProofPullRequest.Cursor.START : ProofPullRequest.Cursor.read(new ByteReader(cursor)),
+                timeouts.listDecidingUserHashes(room));
     }
 
     private static byte[] createCursorKey(Room room, PullTarget source) {

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.erasure;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,12 +66,9 @@ final class ProofRequests {
                         || topLevelServers.includedServerAtRemoval(room, context.getServerName(), origin.name()))) {
             return;
         }
-        Map<EventId, RequestDelivery> deliveries =
-                deliveriesByOrigin.computeIfAbsent(origin.name(), _ -> new HashMap<>());
+        Map<EventId, RequestDelivery> deliveries = getDeliveries(origin.name());
         if (deliveries.size() < MAX_PENDING_REQUESTS_PER_ORIGIN && !deliveries.containsKey(target.getId())) {
-            RequestDelivery delivery = new RequestDelivery(room, origin, redaction.getPosition(), target);
-            deliveries.put(target.getId(), delivery);
-            outbox.addDelivery(delivery, Delivery.Priority.NORMAL);
+            new RequestDelivery(room, origin, origin.name(), redaction.getPosition(), target).startDelivery();
         }
     }
 
@@ -83,16 +81,31 @@ final class ProofRequests {
         }
     }
 
-    List<ErasureRequest> listRequests(String originName) {
-        return getDeliveries(originName).values().stream()
+    List<ErasureRequest> listRequests(String recipientName) {
+        return deliveriesByOrigin.values().stream()
+                .flatMap(deliveries -> deliveries.values().stream())
+                .filter(delivery -> delivery.recipientName.equals(recipientName))
                 .flatMap(delivery -> Stream.ofNullable(delivery.createRequest()))
                 .toList();
     }
 
-    void applyReceipt(String originName, ErasureReceipt receipt) {
-        RequestDelivery delivery = getDeliveries(originName).get(receipt.eventId());
+    void applyReceipt(String writerName, ErasureReceipt receipt) {
+        RequestDelivery delivery = deliveriesByOrigin.values().stream()
+                .flatMap(deliveries -> Stream.ofNullable(deliveries.get(receipt.eventId())))
+                .filter(candidate -> candidate.recipientName.equals(writerName))
+                .findFirst()
+                .orElse(null);
         if (delivery != null && delivery.handleAnswer(receipt)) {
             outbox.cancelDelivery(delivery);
+        }
+    }
+
+    /** Without an encoding an origin that lacks the event leaves the request unsettled, so it is repeated after the fetch. */
+    static byte[] encodeTarget(Room room, StoredEvent target) {
+        try {
+            return new EventCodec().encode(room.rebuildEvent(target));
+        } catch (EvictedContentException _) {
+            return new byte[0];
         }
     }
 
@@ -103,11 +116,14 @@ final class ProofRequests {
     private final class RequestDelivery extends Delivery {
         private final Room room;
         private final ServerCertificate origin;
+        private final String recipientName;
         private final int redactionPosition;
         private final int targetPosition;
 
-        RequestDelivery(Room room, ServerCertificate origin, int redactionPosition, StoredEvent target) {
-            super(Kind.ERASURE_REQUEST, origin.name(), target.getId());
+        RequestDelivery(
+                Room room, ServerCertificate origin, String recipientName, int redactionPosition, StoredEvent target) {
+            super(Kind.ERASURE_REQUEST, recipientName, target.getId());
+            this.recipientName = recipientName;
             this.room = room;
             this.origin = origin;
             this.redactionPosition = redactionPosition;
@@ -125,6 +141,25 @@ final class ProofRequests {
             }
         }
 
+        void startDelivery() {
+            deliveriesByOrigin
+                    .computeIfAbsent(origin.name(), _ -> new HashMap<>())
+                    .put(eventId, this);
+            outbox.addDelivery(this, Delivery.Priority.NORMAL);
+        }
+
+        /** After a refusal, returns the next of the departed servers that the origin takes for the top level, or null. */
+        private @Nullable String findNextRelay() {
+            return topLevelServers.getServerNamesAtRemoval(room, origin.name()).stream()
+                    .filter(name -> !room.getServers().isJoined(name)
+                            && !name.equals(origin.name())
+                            && (recipientName.equals(origin.name()) || name.compareTo(recipientName) > 0)
+                            && !name.equals(context.getServerName())
+                            && topLevelServers.includedServerAtRemoval(room, context.getServerName(), name))
+                    .min(Comparator.naturalOrder())
+                    .orElse(null);
+        }
+
         void cancelDelivery() {
             outbox.cancelDelivery(this);
             finishDelivery();
@@ -137,16 +172,7 @@ final class ProofRequests {
             Long effectiveMillis = listener.measureEffectiveMillis(room, redactionPosition, target);
             return effectiveMillis == null
                     ? null
-                    : new ErasureRequest(room.getId(), eventId, effectiveMillis, encodeTarget(target));
-        }
-
-        /** Without an encoding an origin that lacks the event leaves the request unsettled, so it is repeated after the fetch. */
-        private byte[] encodeTarget(StoredEvent target) {
-            try {
-                return new EventCodec().encode(room.rebuildEvent(target));
-            } catch (EvictedContentException _) {
-                return new byte[0];
-            }
+                    : new ErasureRequest(room.getId(), eventId, effectiveMillis, encodeTarget(room, target));
         }
 
         @Override
@@ -158,6 +184,12 @@ final class ProofRequests {
             if (proof != null && proof.isValidFor(eventId, origin, context.trustRoot())) {
                 listener.onProof(room, room.getEvent(targetPosition), proof);
             } else {
+                String relayName = findNextRelay();
+                if (relayName != null) {
+                    new RequestDelivery(room, origin, relayName, redactionPosition, room.getEvent(targetPosition))
+                            .startDelivery();
+                    return true;
+                }
                 listener.onRefused(room, redactionPosition);
             }
             finishDelivery();

@@ -73,7 +73,7 @@ final class ProofResponder {
         hasNextPage = page.hasNextPage();
         ProofPullRequest.Cursor nextCursor = createCursor(page.nextPosition());
         byte[] answer = encodeAnswer(request, page.proofs(), nextCursor, hasNextPage, judgesRedactions);
-        request = new ProofPullRequest(request.headWords(), nextCursor);
+        request = new ProofPullRequest(request.headWords(), nextCursor, request.userHashes());
         return answer;
     }
 
@@ -91,7 +91,7 @@ final class ProofResponder {
                 .toByteArray();
     }
 
-    /** Returns whether the requester may lack an event that takes the right to redact from a user other than its sender. */
+    /** Returns whether the requester may lack an event that takes the right to redact from a user whom it names, other than its sender. */
     private boolean holdsMissingRevocation() {
         StateGraph graph = room.getStateGraph();
         List<StateEvent> missingEvents = IntStream.range(0, graph.getCommittedEventCount())
@@ -108,14 +108,16 @@ final class ProofResponder {
         PowerLevels after = room.getState(event.getFrontierAfter()).getPowerLevels();
         return switch (event.getType()) {
             case EventTypes.JOIN_RULES -> false;
-            case EventTypes.MEMBER -> before.permitsRedaction(event.getStateKey());
+            case EventTypes.MEMBER ->
+                before.permitsRedaction(event.getStateKey()) && request.mayDependOnUser(event.getStateKey());
             case EventTypes.POWER_LEVELS -> {
                 long levelBefore = getRedactionLevel(before);
                 long levelAfter = getRedactionLevel(after);
                 yield before.getDefaultUserLevel() >= levelBefore
                         || before.listUsersAbove(levelBefore - 1).stream()
-                                .anyMatch(userId ->
-                                        !userId.equals(event.getSender()) && after.getUserLevel(userId) < levelAfter);
+                                .anyMatch(userId -> !userId.equals(event.getSender())
+                                        && after.getUserLevel(userId) < levelAfter
+                                        && request.mayDependOnUser(userId));
             }
             default -> true;
         };

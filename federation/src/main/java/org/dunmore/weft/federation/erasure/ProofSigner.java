@@ -49,6 +49,7 @@ final class ProofSigner {
     private final ProofPublisher republisher;
     private final StoredTimers timers;
     private final long quarantineMillis;
+    private final RequestRelay relay;
     private final Map<Requester, TipsOffer> offers = new HashMap<>();
 
     ProofSigner(
@@ -70,6 +71,7 @@ final class ProofSigner {
         this.republisher = republisher;
         this.timers = timers;
         this.quarantineMillis = quarantineMillis;
+        relay = new RequestRelay(context, outbox);
     }
 
     /** The requester never asks again once it has the proof, so the answer waits until the erasure is durable. */
@@ -91,7 +93,7 @@ final class ProofSigner {
             return createReceipt(request, false, null);
         }
         if (position >= 0 && !maySign(room, room.getEvent(position))) {
-            return createReceipt(request, true, null);
+            return answerForOrigin(requesterName, request, room, room.getEvent(position), isRequesterInformed);
         }
         ErasureProof storedProof = position < 0 ? null : room.getEvent(position).getErasureProof();
         if (storedProof != null) {
@@ -122,6 +124,36 @@ final class ProofSigner {
                 lostTarget == null
                         ? eraseOwnEvent(room, room.getEvent(position))
                         : ErasureProof.signErasure(context.identity(), lostTarget.origin(), lostTarget.id()));
+    }
+
+    /** A departed server that was at the top level at the origin's removal applies an origin's tests, and then asks the origin. */
+    private ErasureReceipt answerForOrigin(
+            String requesterName,
+            ErasureRequest request,
+            Room room,
+            StoredEvent target,
+            Predicate<Room> isRequesterInformed) {
+        String serverName = context.getServerName();
+        String originName = room.getOrigin(target).getCertificate().name();
+        if (originName.equals(serverName)
+                || room.getServers().isJoined(serverName)
+                || !topLevelServers.includedServerAtRemoval(room, serverName, originName)) {
+            return createReceipt(request, true, null);
+        }
+        if (gateway.getRecovery().isRecovering(room.getId()) || gateway.hasPendingEvents(room.getId())) {
+            return createReceipt(request, false, null);
+        }
+        if (!topLevelServers.includesServer(room, requesterName)) {
+            return createReceipt(request, true, null);
+        }
+        if (target.getErasureProof() != null) {
+            return createReceipt(request, true, target.getErasureProof());
+        }
+        long effectiveMillis = measureEffectiveMillis(room.getNumber(), request);
+        boolean isRefused = effectiveMillis >= quarantineMillis
+                && isRequesterInformed.test(room)
+                && !relay.forwardRequest(room, target, effectiveMillis);
+        return createReceipt(request, isRefused, null);
     }
 
     /** Members had held this server's demotions for a whole quarantine when it deleted the room, so it offers no tips. */

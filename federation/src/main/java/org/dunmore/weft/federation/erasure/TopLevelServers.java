@@ -37,6 +37,10 @@ final class TopLevelServers {
 
     /** Returns whether {@code serverName} was at the top level at a removal of {@code departedName}, which knows no later state. */
     boolean includedServerAtRemoval(Room room, String serverName, String departedName) {
+        return getServerNamesAtRemoval(room, departedName).contains(serverName);
+    }
+
+    Set<String> getServerNamesAtRemoval(Room room, String departedName) {
         return getNames(room)
                 .namesByDepartedServer
                 .computeIfAbsent(
@@ -46,8 +50,7 @@ final class TopLevelServers {
                                 .mapToObj(position ->
                                         room.getState(room.getEvent(position).getFrontierAfter()))
                                 .flatMap(state -> findTopLevel(state).serverNames.stream())
-                                .collect(Collectors.toSet()))
-                .contains(serverName);
+                                .collect(Collectors.toSet()));
     }
 
     void removeRoom(Room room) {

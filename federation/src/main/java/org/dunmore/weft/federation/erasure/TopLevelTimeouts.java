@@ -1,11 +1,17 @@
 package org.dunmore.weft.federation.erasure;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.pull.PullTarget;
 import org.dunmore.weft.federation.pull.Pulls;
@@ -23,6 +29,7 @@ final class TopLevelTimeouts {
     private final TopLevelServers topLevelServers;
     private final StoredTimers timers;
     private final long quarantineMillis;
+    private final Function<Room, Stream<StoredEvent>> redactionLister;
     private final Set<RoomId> waitingRoomIds = new HashSet<>();
 
     TopLevelTimeouts(
@@ -30,7 +37,9 @@ final class TopLevelTimeouts {
             Pulls pulls,
             TopLevelServers topLevelServers,
             StoredTimers timers,
-            long quarantineMillis) {
+            long quarantineMillis,
+            Function<Room, Stream<StoredEvent>> redactionLister) {
+        this.redactionLister = redactionLister;
         this.context = context;
         this.pulls = pulls;
         this.topLevelServers = topLevelServers;
@@ -57,6 +66,25 @@ final class TopLevelTimeouts {
         }
         timers.measureElapsedMillis(createKey(room));
         return topLevelServers.getServerNames(room).stream().sorted().map(name -> new PullTarget(room.getId(), name));
+    }
+
+    /** Returns {@link ProofPullRequest#userHashes}: the senders of the queued redactions, and all who may have granted a right. */
+    List<Long> listDecidingUserHashes(Room room) {
+        if (!waitingRoomIds.contains(room.getId())) {
+            return List.of();
+        }
+        StateGraph graph = room.getStateGraph();
+        List<Long> hashes = Stream.concat(
+                        redactionLister.apply(room).map(StoredEvent::getSender),
+                        IntStream.range(0, graph.getCommittedEventCount())
+                                .mapToObj(graph::getEvent)
+                                .filter(event -> !event.getSender().equals(event.getStateKey()))
+                                .map(StateEvent::getSender))
+                .distinct()
+                .limit(ProofPullRequest.MAX_USER_COUNT + 1)
+                .map(ProofPullRequest::hashUser)
+                .toList();
+        return hashes.size() > ProofPullRequest.MAX_USER_COUNT ? List.of() : hashes;
     }
 
     void recordAnswer(PullTarget source) {

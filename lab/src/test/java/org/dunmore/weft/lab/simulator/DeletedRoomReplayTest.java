@@ -14,7 +14,7 @@ class DeletedRoomReplayTest {
     private final Simulation simulation = new Simulation(1, 3);
 
     @ParameterizedTest
-    @CsvSource({"1, false", "1, true", "0, true"})
+    @CsvSource({"1, false", "1, true", "0, false", "0, true"})
     void lateBundleStoresNoErasedText(int removerIndex, boolean followsRemoval) {
         Fixture fixture = Fixture.createFixture(simulation, 2);
         EventId targetId = fixture.sendMessage(0);

@@ -2,13 +2,13 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class DepartedCreatorErasureTest {
     private static final int CREATOR = 0;
@@ -16,9 +16,6 @@ class DepartedCreatorErasureTest {
     private static final int AUTHOR = 2;
 
     @Test
-    @ExpectedToFail(
-            value = "the origin signs only for a top-level server of its last state",
-            withExceptions = AssertionFailedError.class)
     void redactionAfterTheCreatorsLeaveErasesTheTextOfABannedAuthor() {
         Fixture fixture = Fixture.createFixture(3);
         Simulation simulation = fixture.simulation();
@@ -39,5 +36,33 @@ class DepartedCreatorErasureTest {
                         .toList())
                 .as("servers with the text")
                 .isEqualTo(List.of());
+    }
+
+    @Test
+    void departedCreatorRelaysNoRequestOfAModeratorWhomItHasDemoted() {
+        Fixture fixture = Fixture.createFixture(3);
+        Simulation simulation = fixture.simulation();
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        SimulatedUser creator = fixture.getUser(CREATOR);
+        simulation.awaitResult(creator.setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(ADMINISTRATOR), 100)));
+        fixture.awaitConvergence(CREATOR, ADMINISTRATOR, AUTHOR);
+        fixture.setMembership(ADMINISTRATOR, AUTHOR, "ban");
+        simulation.runFor(30_000);
+        simulation.awaitResult(creator.setPowerLevels(fixture.roomId(), Map.of()));
+        fixture.awaitEvent(ADMINISTRATOR, fixture.setMembership(CREATOR, CREATOR, "leave"));
+        SimulatedServer relay = fixture.getServer(CREATOR);
+
+        List<Message.ErasureReceipt> receipts = new ArrayList<>();
+        relay.getProcess()
+                .runTask(() -> receipts.add(relay.getProcess()
+                        .eraser
+                        .answerRequest(
+                                fixture.getServer(ADMINISTRATOR).getName(),
+                                new Message.ErasureRequest(fixture.roomId(), targetId, Long.MAX_VALUE, new byte[0]),
+                                _ -> true)));
+        simulation.runFor(60_000);
+
+        assertThat(receipts).containsExactly(new Message.ErasureReceipt(fixture.roomId(), targetId, true, null));
+        assertThat(fixture.isErased(AUTHOR, targetId)).isFalse();
     }
 }

@@ -12,8 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** An erasure needs no evidence from the server that delivered the redaction, which may have left or be lost. */
 class ErasureEvidenceTest {
@@ -115,9 +113,6 @@ class ErasureEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a request does not name the redaction's sender",
-            withExceptions = AssertionFailedError.class)
     void departedTopLevelServerWithADemotionOfAnotherUserPermitsTheErasure() {
         SimulatedUser otherModerator = fixture.getServer(RELAY).getUser("moderator");
         simulation.awaitResult(fixture.getUser(CREATOR)

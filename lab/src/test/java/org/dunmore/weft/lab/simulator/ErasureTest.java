@@ -180,7 +180,7 @@ class ErasureTest {
         assertThat(targets).allMatch(target -> isErased(fixture, 0, target));
     }
 
-    /** Server 2 sees a creator's leave that the origin does not, so it asks as the server of a demoted moderator could. */
+    /** Server 2 sees a creator's leave that the origin does not, so it asks as the server of a demoted moderator could. The creator's server, which could relay the request, is down. */
     @Test
     void originThatHasLeftRefusesAServerBelowTheTopLevel() {
         Fixture fixture = Fixture.createFixture(3);
@@ -190,11 +190,12 @@ class ErasureTest {
         fixture.awaitConvergence(0, 1, 2);
         fixture.awaitEvent(0, fixture.setMembership(1, 1, "leave"));
         fixture.awaitEvent(2, fixture.setMembership(0, 0, "leave"));
+        fixture.getServer(0).kill();
         redactEvent(fixture, 2, target);
 
         fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
 
-        assertThat(isErased(fixture, 2, target)).isFalse();
+        assertThat(List.of(1, 2)).noneMatch(index -> isErased(fixture, index, target));
     }
 
     @ParameterizedTest

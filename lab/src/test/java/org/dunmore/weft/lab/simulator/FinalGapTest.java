@@ -23,6 +23,7 @@ import org.dunmore.weft.federation.archive.EvictionReport;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 0 is rebuilt without one segment of a room whose other member, server 1, is gone. Servers 2 and 3 are its archives. */
 class FinalGapTest {
@@ -144,6 +145,23 @@ class FinalGapTest {
         simulation.awaitResult(fixture.getUser(0).setMembership(fixture.roomId(), member, "invite"));
         simulation.runFor(100);
         assertThat(room.getRestrictions().removesUser(member.id())).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no server can sign for the moderator's server", withExceptions = AssertionError.class)
+    void abandonedRedactionHoldsOnAServerThatJoinsLater() {
+        EventId earlyId = fixture.listEventIds(0).getLast();
+        fillDestroyedSegment();
+        fixture.awaitEvent(1, fixture.listEventIds(0).getLast());
+        fixture.awaitEvent(0, fixture.redactEvent(1, earlyId));
+        rebuildWithFinalGap();
+
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), server));
+
+        Room room = fixture.getRoom(2);
+        assertThat(fixture.getServer(2).getProcess().getView(room).isShownInFull(room.findPosition(earlyId)))
+                .as("the redacted message is shown")
+                .isFalse();
     }
 
     @Test

@@ -1,0 +1,90 @@
+package org.dunmore.weft.federation.erasure;
+
+import java.util.List;
+import java.util.function.Function;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.HistoryOrder;
+import org.dunmore.weft.core.view.Relation;
+import org.dunmore.weft.core.view.RelationIndex;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/** Erases the edits of each erased message of this server, because they repeat its text. */
+final class EditEraser implements BackgroundJobs.Job {
+    private static final int EDITS_PER_SLICE = 16;
+
+    private final NodeContext context;
+    private final Function<Room, RoomView> views;
+    private final ProofSigner signer;
+
+    /** The row of {@link Table#UNERASED_EDITS} to which {@link #cursor} belongs. */
+    private byte[] currentKey = {};
+
+    private RelationIndex.@Nullable Cursor cursor;
+
+    EditEraser(NodeContext context, Function<Room, RoomView> views, ProofSigner signer) {
+        this.context = context;
+        this.views = views;
+        this.signer = signer;
+    }
+
+    void startErasing(BackgroundJobs jobs) {
+        context.rooms().addErasureListener((room, position, _) -> {
+            StoredEvent event = room.getEvent(position);
+            if (position < room.getStructuredEndPosition()
+                    && !event.isState()
+                    && event.getErasureProof() != null
+                    && signer.maySign(room, event)) {
+                context.store().put(Table.UNERASED_EDITS.createKey(room.getNumber(), position), new byte[0]);
+                jobs.addJob(this);
+            }
+        });
+        jobs.addJob(this);
+    }
+
+    @Override
+    public boolean runSlice() {
+        if (cursor == null) {
+            currentKey = context
+                    .store()
+                    .listKeys(Table.UNERASED_EDITS.createKey(0), Table.UNERASED_EDITS.createKey(Integer.MAX_VALUE), 1)
+                    .stream()
+                    .findFirst()
+                    .orElse(new byte[0]);
+        }
+        if (currentKey.length == 0) {
+            return false;
+        }
+        Room room = context.rooms().findRoom(Table.getKeyPart(currentKey, 0));
+        if (room == null || !eraseNextEdits(room, room.getEvent(Table.getKeyPart(currentKey, 1)))) {
+            context.store().delete(currentKey);
+            cursor = null;
+        }
+        return true;
+    }
+
+    /** Returns whether edits of {@code original} may remain. */
+    private boolean eraseNextEdits(Room room, StoredEvent original) {
+        if (cursor == null) {
+            HistoryOrder order = views.apply(room).getOrder();
+            if (!order.indexSlice()) {
+                return true;
+            }
+            cursor = order.getRelations().openChildren(RelationIndex.hashParent(original.getId()), Relation.REPLACE);
+        }
+        List<RelationIndex.Child> children = cursor.readChildren(false, EDITS_PER_SLICE);
+        for (RelationIndex.Child child : children) {
+            StoredEvent edit = room.getEvent(child.position());
+            if (child.sender().equals(original.getSender())
+                    && !edit.isState()
+                    && edit.getErasureProof() == null
+                    && signer.maySign(room, edit)) {
+                signer.eraseOwnEvent(room, edit);
+            }
+        }
+        return children.size() == EDITS_PER_SLICE;
+    }
+}

@@ -1,0 +1,55 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The user of server 1 edits a message, which the creator then redacts. */
+class EditErasureTest {
+    private final Fixture fixture = Fixture.createFixture(3);
+    private final Simulation simulation = fixture.simulation();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureOfAMessageErasesOnlyItsSendersEdits(boolean bansAuthor) {
+        EventId originalId = fixture.sendMessage(1);
+        fixture.awaitConvergence(0, 1, 2);
+        List<EventId> editIds = Stream.generate(() -> sendRelation(fixture.getUser(1), "m.replace", originalId))
+                .limit(20)
+                .toList();
+        editIds.forEach(simulation.checker.erasures::exemptEvent);
+        SimulatedUser colleague = fixture.getServer(1).getUser("colleague");
+        simulation.awaitResult(colleague.joinRoom(fixture.roomId()));
+        List<EventId> otherIds = List.of(
+                sendRelation(fixture.getUser(1), "m.thread", originalId),
+                sendRelation(colleague, "m.replace", originalId));
+        simulation.awaitResult(colleague.setMembership(fixture.roomId(), colleague, "leave"));
+        fixture.awaitConvergence(0, 1, 2);
+        if (bansAuthor) {
+            fixture.setMembership(0, 1, "ban");
+            simulation.runFor(30_000);
+        }
+
+        fixture.redactEvent(0, originalId);
+        simulation.runFor(1_800_000);
+
+        for (int index : List.of(1, 0, 2)) {
+            assertThat(editIds).as("edits on server %d", index).allMatch(id -> fixture.isErased(index, id));
+            assertThat(otherIds).noneMatch(id -> fixture.isErased(index, id));
+        }
+    }
+
+    private EventId sendRelation(SimulatedUser sender, String type, EventId parentId) {
+        return simulation.awaitResult(sender.sendEvents(
+                fixture.roomId(),
+                List.of(sender.createBody(
+                        "m.room.message",
+                        null,
+                        "{\"body\":\"text\",\"m.relates_to\":{\"rel_type\":\"%s\",\"event_id\":\"%s\"}}"
+                                .formatted(type, parentId)))));
+    }
+}
