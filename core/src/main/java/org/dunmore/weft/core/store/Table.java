@@ -111,6 +111,7 @@ public enum Table {
     PROFILES(0x58, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ALIASES(0x59, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ROOM_ALIASES(0x5A, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
+    SERVICE_ALIAS_CHANGES(0x7C, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     PUBLISHED_ROOMS(0x5B, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     FILTERS(0x5C, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ACCOUNT_DATA(0x5D, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),

@@ -77,6 +77,7 @@ class DataLossParityTest extends FederationFixture {
             Table.FIRST_DESCRIPTORS,
             Table.UNVERIFIED_ACCOUNTS,
             // PopulatedServer lacks their use cases.
+            Table.SERVICE_ALIAS_CHANGES,
             Table.MISSING_ROOM_VERSIONS,
             Table.TEXT_BLOCKS,
             Table.REVOCATIONS,

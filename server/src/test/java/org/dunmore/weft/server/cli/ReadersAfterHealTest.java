@@ -16,9 +16,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("slow")
 class ReadersAfterHealTest extends FederationFixture {
     @Test
-    @ExpectedToFail(
-            value = "the message precedes the concurrent join in the log of its sender's server",
-            withExceptions = AssertionError.class)
     void userWhoJoinsInASplitIsAReaderOfTheOtherSidesMessage() throws Exception {
         addSouth();
         JsonClient carol = federation.registerUser("south", "carol");

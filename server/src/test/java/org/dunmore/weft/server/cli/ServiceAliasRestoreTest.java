@@ -7,11 +7,11 @@ import static org.dunmore.weft.server.cli.MediaTest.uploadFile;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The events that an alias gives a service after a restore. One filter selects both its transactions and its files. */
 @Tag("slow")
@@ -46,9 +46,6 @@ class ServiceAliasRestoreTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an alias that returns from the server log covers the whole room",
-            withExceptions = AssertionError.class)
     void restoreGivesNoEventFromBeforeTheCreationOfTheAlias() throws Exception {
         String uri = uploadFile(alice, CONTENT);
         citeFile(alice, roomId, uri);
@@ -59,6 +56,32 @@ class ServiceAliasRestoreTest extends FederationFixture {
 
         assertThat(downloadFile(federation.createClient("north", TOKEN), uri).statusCode())
                 .isEqualTo(404);
+    }
+
+    @Test
+    void restoreKeepsBothPeriodsOfAnAliasThatWasCreatedAgain() throws Exception {
+        alice.sendRequest("PUT", ALIAS_PATH, Map.of("room_id", roomId));
+        runOn("north", "backup", directory.resolve("backup"));
+        String firstUri = citeNewFile();
+        alice.sendRequest("DELETE", ALIAS_PATH, null);
+        String unbridgedUri = citeNewFile();
+        alice.sendRequest("PUT", ALIAS_PATH, Map.of("room_id", roomId));
+        String lastUri = citeNewFile();
+
+        restoreBackup(lastUri);
+
+        JsonClient service = federation.createClient("north", TOKEN);
+        assertThat(List.of(
+                        downloadFile(service, firstUri).statusCode(),
+                        downloadFile(service, unbridgedUri).statusCode(),
+                        downloadFile(service, lastUri).statusCode()))
+                .containsExactly(200, 404, 200);
+    }
+
+    private String citeNewFile() throws Exception {
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, roomId, uri);
+        return uri;
     }
 
     /** Returns once the event that cites {@code uri} is back. */

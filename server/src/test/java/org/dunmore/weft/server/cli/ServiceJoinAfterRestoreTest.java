@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The transactions of a service that follows a room by an alias, while the server log is incomplete. */
 @Tag("slow")
@@ -56,9 +55,6 @@ class ServiceJoinAfterRestoreTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the join ends the room's wait, while the alias's range still ends at its confirmed length",
-            withExceptions = AssertionError.class)
     void joinOfAServiceUserSkipsNoWaitingMessage() throws Exception {
         JsonClient bob = addSouth();
         federation.addServer("east");

@@ -1,94 +1,136 @@
 package org.dunmore.weft.server.client.appservice;
 
-import static java.util.Objects.requireNonNullElse;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Comparator;
 import java.util.List;
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.codec.ByteWriter;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.config.ApplicationService;
+import tools.jackson.databind.node.ObjectNode;
 
-/** The parts of each room's log that arrived while the room had an alias in one service's namespace. */
-record AliasRanges(KeyValueStore store, ApplicationService service) {
-    /** The oldest range beyond these is dropped. */
-    private static final int MAX_RANGE_COUNT = 64;
+/**
+ * The periods in which each room had an alias in one service's namespace. A row names the room's tips at the start or end of a
+ * period, so it returns from the server log with the alias, and is valid in any copy of the room.
+ */
+final class AliasRanges {
+    /** The oldest change beyond these is dropped, and the events before the first remaining one are in no period. */
+    private static final int MAX_CHANGE_COUNT = 128;
 
-    private static final String BOUNDS_PREFIX = "aliases ";
-    private static final String CONFIRMED_LENGTH_PREFIX = "confirmed aliases ";
+    private static final int MAX_TIP_COUNT = 64;
+    private static final String INDEX = "index";
+    private static final String FOLLOWED = "followed";
+    private static final String TIP_IDS = "tip_ids";
+    private static final String TIP_COUNT = "tip_count";
+    private static final String ROOM_LENGTH = "room_length";
+
+    private final ReplicatedTable changes;
+    private final ApplicationService service;
+
+    AliasRanges(ServerContext context, ApplicationService service) {
+        changes = new ReplicatedTable(context, Table.SERVICE_ALIAS_CHANGES);
+        this.service = service;
+    }
 
     boolean matchesAny(List<String> aliases) {
         return aliases.stream().anyMatch(service.aliases()::containsId);
     }
 
-    /** Returns the ascending starts and exclusive ends of the ranges. The last one is open if their number is odd. */
-    IntList listBounds(Room room) {
-        IntList bounds = new IntArrayList();
-        ByteReader reader = new ByteReader(requireNonNullElse(store.get(createKey(room, BOUNDS_PREFIX)), new byte[0]));
-        while (reader.getRemaining() > 0) {
-            // A repair of the disk can shorten a log.
-            bounds.add(Math.min(reader.readInt(), room.getLength()));
-        }
-        return bounds;
+    boolean hasChanges(Room room) {
+        return !listChanges(room).isEmpty();
     }
 
-    static boolean containsPosition(IntList bounds, int position) {
-        return bounds.intStream().filter(bound -> bound <= position).count() % 2 == 1;
+    /** Returns whether the last change of {@code room} has started a period. */
+    boolean isOpen(Room room) {
+        List<ObjectNode> rows = listChanges(room);
+        return !rows.isEmpty() && rows.getLast().path(FOLLOWED).asBoolean();
     }
 
-    /**
-     * Records an alias that no request has added to an existing room: that of a new room, of a replacement, of an earlier
-     * release, or one that has returned after a data loss. It covers the whole log, unless a range is already known.
-     */
+    /** An alias without a change covers the whole room: that of a new room, of a replacement, or of an earlier release. */
     void adoptAlias(Room room) {
-        setFollowed(room, true, listBounds(room).isEmpty() ? 0 : room.getLength());
-    }
-
-    /** Opens or closes a range at {@code position}. */
-    void setFollowed(Room room, boolean isFollowed, int position) {
-        IntList bounds = listBounds(room);
-        if (isFollowed != (bounds.size() % 2 == 1)) {
-            bounds.add(position);
-            ByteWriter value = new ByteWriter();
-            bounds.intStream().skip(bounds.size() > 2 * MAX_RANGE_COUNT ? 2 : 0).forEach(value::writeInt);
-            store.put(createKey(room, BOUNDS_PREFIX), value.toByteArray());
+        if (!hasChanges(room)) {
+            addChange(room, JsonFields.createObject().put(FOLLOWED, true));
         }
     }
 
-    /** Records that the open range covers the current log. A backup has this length, but not a later end of the range. */
-    void confirmLength(Room room) {
-        if (readConfirmedLength(room) != room.getLength()) {
-            ByteWriter value = new ByteWriter();
-            value.writeInt(room.getLength());
-            store.put(createKey(room, CONFIRMED_LENGTH_PREFIX), value.toByteArray());
+    /** Starts or ends a period after the events that {@code room} has now. */
+    void setFollowed(Room room, boolean isFollowed) {
+        if (isFollowed == isOpen(room)) {
+            return;
+        }
+        ObjectNode row = JsonFields.createObject()
+                .put(FOLLOWED, isFollowed)
+                .put(TIP_COUNT, room.getChains().getTips().size())
+                .put(ROOM_LENGTH, room.getLength());
+        room.getChains().getTips().stream()
+                .map(Branch::getHeadPosition)
+                .sorted(Comparator.reverseOrder())
+                .limit(MAX_TIP_COUNT)
+                .map(position -> room.getEvent(position).getId().toString())
+                .forEach(row.putArray(TIP_IDS)::add);
+        addChange(room, row);
+    }
+
+    /** Returns the test for the events in a period, which is valid until the next append. */
+    Predicate<StoredEvent> createTest(RoomView view) {
+        List<Change> newestFirst = listChanges(view.getRoom()).reversed().stream()
+                .map(row -> Change.fromJson(view.getRoom(), row))
+                .toList();
+        return event -> newestFirst.stream()
+                .filter(change -> !change.followsEvent(view, event))
+                .findFirst()
+                .map(Change::isFollowed)
+                .orElse(false);
+    }
+
+    /** @param minPosition for a start with a tip that is lost or not named, the former length of the log; otherwise 0 */
+    private record Change(boolean isFollowed, List<Integer> tipPositions, int minPosition) {
+        static Change fromJson(Room room, ObjectNode row) {
+            boolean isFollowed = row.path(FOLLOWED).asBoolean();
+            List<Integer> tipPositions = row.path(TIP_IDS)
+                    .valueStream()
+                    .map(id -> room.findPosition(EventId.parse(id.stringValue())))
+                    .filter(position -> position >= 0)
+                    .toList();
+            boolean lacksTip = tipPositions.size() < row.path(TIP_COUNT).asInt(0);
+            return new Change(
+                    isFollowed,
+                    tipPositions,
+                    isFollowed && lacksTip ? row.path(ROOM_LENGTH).asInt() : 0);
+        }
+
+        boolean followsEvent(RoomView view, StoredEvent event) {
+            return event.getPosition() < minPosition
+                    || tipPositions.stream().anyMatch(position -> view.isInPast(event, position));
         }
     }
 
-    /** Returns whether a range is open and has a confirmed length. A range that was adopted after a wipe has none yet. */
-    boolean hasConfirmedOpenRange(Room room) {
-        return listBounds(room).size() % 2 == 1 && readConfirmedLength(room) >= 0;
+    private void addChange(Room room, ObjectNode row) {
+        List<ObjectNode> rows = listChanges(room);
+        int index = rows.isEmpty() ? 0 : getIndex(rows.getLast()) + 1;
+        changes.put(row.put(INDEX, index), createKey(room, index));
+        if (rows.size() >= MAX_CHANGE_COUNT) {
+            changes.delete(createKey(room, getIndex(rows.getFirst())));
+        }
     }
 
-    /** Returns the exclusive end of the part of the last range in which an alias is known to have existed. */
-    int getConfirmedEndPosition(Room room) {
-        int lastBound = listBounds(room).intStream().max().orElse(0);
-        return Math.clamp(readConfirmedLength(room), lastBound, room.getLength());
+    private List<ObjectNode> listChanges(Room room) {
+        return changes.listLocal(service.id(), room.getId().toString()).stream()
+                .sorted(Comparator.comparingInt(AliasRanges::getIndex))
+                .toList();
     }
 
-    /** Returns -1 if no length is stored. */
-    private int readConfirmedLength(Room room) {
-        byte[] value = store.get(createKey(room, CONFIRMED_LENGTH_PREFIX));
-        return value == null ? -1 : new ByteReader(value).readInt();
+    private static int getIndex(ObjectNode row) {
+        return row.path(INDEX).asInt();
     }
 
-    private byte[] createKey(Room room, String prefix) {
-        return Table.FEED_CURSORS
-                .startKey()
-                .writeInt(room.getNumber())
-                .writeString(prefix + service.id())
-                .toByteArray();
+    private String[] createKey(Room room, int index) {
+        return new String[] {service.id(), room.getId().toString(), Integer.toString(index)};
     }
 }

@@ -11,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -29,6 +30,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.room.PendingMoves;
 import org.dunmore.weft.server.config.ApplicationService;
+import org.dunmore.weft.server.storage.CommitGate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which events concern one service, by its right when each arrived, however late it is sent. */
@@ -45,6 +47,7 @@ final class EventSelector {
     private final PendingMoves pendingMoves;
     private final AliasRanges aliasRanges;
     private final ServerLogGate serverLog;
+    private final CommitGate commitGate;
 
     /** The service's users who have had a member event in a room, also one that a merge has dropped. */
     private static final class Members {
@@ -76,7 +79,8 @@ final class EventSelector {
         this.aliasFinder = aliasFinder;
         rooms = context.rooms();
         pendingMoves = new PendingMoves(context.store());
-        aliasRanges = new AliasRanges(context.store(), service);
+        aliasRanges = new AliasRanges(context, service);
+        commitGate = context.commitGate();
         serverLog = context.gateway().getServerLog();
         context.rooms().addDeletionListener(membersByRoom::remove);
     }
@@ -88,18 +92,31 @@ final class EventSelector {
     /** Returns the test for the events of {@code room}, which is valid until the next append, or null if none can pass it. */
     @Nullable
     BiPredicate<StoredEvent, EventBody> createFilter(Room room) {
+        return createFilter(room, createAliasTest(room));
+    }
+
+    /** Returns whether {@code event} concerns the service only by an alias whose deletion the server log can still return. */
+    boolean needsUnconfirmedAlias(Room room, StoredEvent event) {
+        if (!mayLackAliasDeletion(room)) {
+            return false;
+        }
+        BiPredicate<StoredEvent, EventBody> filter = createFilter(room, null);
+        return filter == null || !filter.test(event, event.getLocalBody());
+    }
+
+    private @Nullable BiPredicate<StoredEvent, EventBody> createFilter(
+            Room room, @Nullable Predicate<StoredEvent> aliasTest) {
         if (service.rooms().containsId(room.getId().toString())) {
             return (_, _) -> true;
         }
-        IntList aliasBounds = updateAliasBounds(room);
         Members members = updateMembers(room);
-        if (members.userIds.isEmpty() && aliasBounds.isEmpty()) {
+        if (members.userIds.isEmpty() && aliasTest == null) {
             return null;
         }
         IntPredicate isReadable = createReaderTest(views.apply(room), members);
         Map<Integer, Boolean> resultsByFrontier = new HashMap<>();
         Function<Integer, Boolean> hasJoinedUser = frontier -> hasJoinedUser(room, frontier, members.userIds);
-        return (event, body) -> AliasRanges.containsPosition(aliasBounds, event.getPosition())
+        return (event, body) -> (aliasTest != null && aliasTest.test(event))
                 || ownsUser(body.sender())
                 || (body.type().equals(EventTypes.MEMBER) && ownsUser(Objects.requireNonNullElse(body.stateKey(), "")))
                 || resultsByFrontier.computeIfAbsent(event.getFrontierBefore(), hasJoinedUser)
@@ -118,7 +135,7 @@ final class EventSelector {
         Room predecessor = predecessorId == null ? null : rooms.findRoom(predecessorId);
         if (predecessor == null
                 || service.rooms().containsId(room.getId().toString())
-                || !updateAliasBounds(room).isEmpty()) {
+                || createAliasTest(room) != null) {
             return false;
         }
         // Until the room names one of its users, the service gets nothing of it, so waiting delays nothing.
@@ -128,38 +145,42 @@ final class EventSelector {
                 : members.userIds.stream().anyMatch(userId -> pendingMoves.isPending(predecessor, room, userId));
     }
 
-    /** An upgrade moves the aliases, and the service then still follows the old room, whose events can arrive later. */
-    private IntList updateAliasBounds(Room room) {
+    /** Returns null if the service has never followed {@code room} by an alias. */
+    private @Nullable Predicate<StoredEvent> createAliasTest(Room room) {
         if (service.aliases().patterns().isEmpty()) {
-            return IntList.of();
+            return null;
         }
-        if (aliasRanges.matchesAny(aliasFinder.apply(room.getId()))) {
-            aliasRanges.adoptAlias(room);
-            if (!serverLog.mayLackRows()) {
-                aliasRanges.confirmLength(room);
-            }
-        } else if (!serverLog.mayLackRows()
-                && room.getStateGraph().listEventsOfKey("m.room.tombstone", "").isEmpty()) {
-            // A request closes its range itself, so the deletion of this alias has returned from the server log.
-            aliasRanges.setFollowed(room, false, aliasRanges.getConfirmedEndPosition(room));
+        if (!aliasRanges.hasChanges(room)) {
+            return hasAlias(room) ? _ -> true : null;
         }
-        IntList bounds = aliasRanges.listBounds(room);
-        if (mayLackAliasDeletion(room)) {
-            bounds.add(aliasRanges.getConfirmedEndPosition(room));
+        // A changed namespace or a move records no change. An upgrade moves the aliases, and the service then still
+        // follows
+        // the old room, whose events can arrive later.
+        if (!serverLog.mayLackRows()
+                && commitGate.isStorageAvailable()
+                && (hasAlias(room)
+                        || room.getStateGraph()
+                                .listEventsOfKey("m.room.tombstone", "")
+                                .isEmpty())) {
+            aliasRanges.setFollowed(room, hasAlias(room));
         }
-        return bounds;
+        return aliasRanges.createTest(views.apply(room));
+    }
+
+    private boolean hasAlias(Room room) {
+        return aliasRanges.matchesAny(aliasFinder.apply(room.getId()));
     }
 
     private boolean mayLackAliasDeletion(Room room) {
-        return mayLackAliases() && aliasRanges.hasConfirmedOpenRange(room);
+        return mayLackAliases() && (hasAlias(room) || aliasRanges.isOpen(room));
     }
 
-    /** Returns whether the service follows {@code room} only by an alias whose deletion the server log can still return. */
-    boolean awaitsAliasConfirmation(Room room) {
+    /** Returns whether an event from {@code position} on may need an alias whose deletion the server log can still return. */
+    boolean awaitsAliasConfirmation(Room room, int position) {
         return mayLackAliasDeletion(room)
                 && !service.rooms().containsId(room.getId().toString())
-                && updateMembers(room).userIds.stream()
-                        .noneMatch(userId -> room.getCurrentState().getMembership(userId) == Membership.JOIN);
+                && updateMembers(room).joinBoundsByUser.values().stream()
+                        .noneMatch(bounds -> bounds.size() % 2 == 1 && bounds.getLast() <= position);
     }
 
     /** Returns whether only an alias that the server log can still return would select the events from {@code position} on. */
@@ -168,7 +189,8 @@ final class EventSelector {
             return false;
         }
         Members members = updateMembers(room);
-        return aliasRanges.listBounds(room).isEmpty()
+        return !hasAlias(room)
+                && !aliasRanges.isOpen(room)
                 && members.lastEventPosition < position
                 && members.userIds.stream()
                         .noneMatch(userId -> room.getCurrentState().getMembership(userId) == Membership.JOIN);
@@ -192,7 +214,12 @@ final class EventSelector {
                         .filter(entry -> entry.getValue().getInt(0) <= position)
                         .anyMatch(entry -> {
                             String userId = entry.getKey();
-                            boolean wasJoined = AliasRanges.containsPosition(entry.getValue(), position);
+                            boolean wasJoined = entry.getValue()
+                                                    .intStream()
+                                                    .filter(bound -> bound <= position)
+                                                    .count()
+                                            % 2
+                                    == 1;
                             // The member event that ends a join in the log may have lost its merge.
                             if (!wasJoined && state.getMembership(userId) != Membership.JOIN) {
                                 return false;

@@ -78,7 +78,7 @@ final class RoomTransactions {
             return !room.isDeleted()
                     && (transactions.isReturning(room)
                             || transactions.selector.awaitsMove(room)
-                            || transactions.selector.awaitsAliasConfirmation(room)
+                            || transactions.awaitsAliasConfirmation(room)
                             || (!hasOpenTransaction() && transactions.gapWaits.pollGap(room)));
         }
 
@@ -87,6 +87,17 @@ final class RoomTransactions {
             return transactions.logCursors.hasOpenTransaction(room)
                     || transactions.retractionCursors.hasOpenTransaction(room);
         }
+    }
+
+    private boolean awaitsAliasConfirmation(Room room) {
+        if (!selector.mayLackAliases()) {
+            return false;
+        }
+        // After a wipe the cursor is 0, and the acknowledged events are skipped.
+        int position = tips.listEventIds(room).stream()
+                .mapToInt(id -> room.findPosition(id) + 1)
+                .reduce(logCursors.getPosition(room), Math::max);
+        return selector.awaitsAliasConfirmation(room, position);
     }
 
     /** Returns whether lost events of {@code room} are returning, of which the acknowledged ones cannot be recognized yet. */

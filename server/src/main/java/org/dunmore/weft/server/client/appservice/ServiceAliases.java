@@ -51,15 +51,14 @@ public final class ServiceAliases {
 
     /** Call it when a request has added or deleted {@code alias}, with the remaining {@code aliases} of {@code room}. */
     public void recordChange(Room room, String alias, List<String> aliases) {
-        streamRanges().filter(ranges -> ranges.matchesAny(List.of(alias))).forEach(ranges -> {
-            ranges.setFollowed(room, ranges.matchesAny(aliases), room.getLength());
-            ranges.confirmLength(room);
-        });
+        streamRanges()
+                .filter(ranges -> ranges.matchesAny(List.of(alias)))
+                .forEach(ranges -> ranges.setFollowed(room, ranges.matchesAny(aliases)));
     }
 
     private Stream<AliasRanges> streamRanges() {
         return context.config().client().applicationServices().stream()
-                .map(service -> new AliasRanges(context.store(), service));
+                .map(service -> new AliasRanges(context, service));
     }
 
     /** Completes when the services whose namespace has the unknown {@code alias} have answered, and fails if one has not. */

@@ -26,6 +26,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.ServiceSessions;
 import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.client.sync.TimelineApi;
@@ -63,12 +64,18 @@ public final class ServiceApi {
 
     /** Returns the test for the positions of the events that concern {@code service}. It is valid until the next append. */
     public IntPredicate createFilter(ApplicationService service, Room room) {
-        BiPredicate<StoredEvent, EventBody> filter =
-                requireNonNull(selectors.get(service)).createFilter(room);
+        EventSelector selector = requireNonNull(selectors.get(service));
+        BiPredicate<StoredEvent, EventBody> filter = selector.createFilter(room);
         ExpiredEvents expiredEvents = timeline.getView(room).getExpiredEvents();
         return position -> {
             StoredEvent event = room.getEvent(position);
-            return filter != null && !expiredEvents.containsEvent(event) && filter.test(event, event.getLocalBody());
+            if (filter == null || expiredEvents.containsEvent(event) || !filter.test(event, event.getLocalBody())) {
+                return false;
+            }
+            if (selector.needsUnconfirmedAlias(room, event)) {
+                throw ClientErrors.createCatchingUpError("records", "retry later");
+            }
+            return true;
         };
     }
 
