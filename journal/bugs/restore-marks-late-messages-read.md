@@ -4,6 +4,6 @@
 - **How it showed.** Five mentions arrived after a receipt in arrival order. After a restore over intact data, `highlight_count` was 0.
 - **Cause.** A salvaged receipt kept only its event, and was applied again as if it covered everything before that event in the history order.
 - **Fix.** `StoreSalvage` stores the heads of the prefix of the log that the receipt covered. The import marks the longest prefix of the new log without another message.
-  If a peer delivers a concurrent unread message before the salvaged events are imported, read messages behind it count as unread again.
+  Read messages behind such a message needed [a further fix](read-message-is-unread-after-rebuild.md).
 - **Test.** `DataLossParityTest.lateMentionStaysUnread`.
 - **Cost.** One more pass over a room's rows, in a restore or a rebuild.

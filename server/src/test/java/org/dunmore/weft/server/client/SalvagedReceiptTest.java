@@ -7,7 +7,6 @@ import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -57,7 +56,6 @@ class SalvagedReceiptTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a receipt covers a prefix of the log", withExceptions = AssertionError.class)
     void readMessageStaysRead() {
         assertThat(counts.path("notification_count").asInt()).isEqualTo(1);
     }

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.render;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.core.view.RoomView;
@@ -12,20 +14,45 @@ import org.dunmore.weft.core.view.RoomView;
  * @param position the events up to this log position are read
  * @param anchorPosition the events below {@code orderLength} that precede this one in the history order are read too
  * @param orderLength no client had received an event from this position on in history order at the time of the receipt
+ * @param headPositions these events and their ancestors are read too. They were within {@code position} in a replaced log
  */
-public record ReadMarker(int threadRoot, int position, int anchorPosition, int orderLength) {
+public record ReadMarker(
+        int threadRoot, int position, int anchorPosition, int orderLength, List<Integer> headPositions) {
     public static final int MAIN_TIMELINE = -1;
 
     /** Covers the main timeline and all threads. */
     public static final int UNTHREADED = -2;
 
+    public ReadMarker {
+        headPositions = headPositions.stream()
+                .filter(head -> head > position)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     public static ReadMarker createEmpty(int threadRoot) {
-        return new ReadMarker(threadRoot, -1, -1, 0);
+        return new ReadMarker(threadRoot, -1, -1, 0, List.of());
+    }
+
+    /** Returns a position from which on no event is read. */
+    public int getEndPosition() {
+        return Math.max(headPositions.isEmpty() ? position + 1 : headPositions.getLast() + 1, orderLength);
+    }
+
+    public ReadMarker addHeads(List<Integer> positions) {
+        return new ReadMarker(
+                threadRoot,
+                position,
+                anchorPosition,
+                orderLength,
+                Stream.concat(headPositions.stream(), positions.stream()).toList());
     }
 
     /** Returns the marker after a receipt that covers only the log up to {@code eventPosition}. */
     public ReadMarker advanceInLog(int eventPosition) {
-        return new ReadMarker(threadRoot, Math.max(position, eventPosition), anchorPosition, orderLength);
+        return new ReadMarker(
+                threadRoot, Math.max(position, eventPosition), anchorPosition, orderLength, headPositions);
     }
 
     /** Returns the marker after a receipt for the event at {@code eventPosition}; an equal one if that covers no more. */
@@ -39,7 +66,11 @@ public record ReadMarker(int threadRoot, int position, int anchorPosition, int o
         int newPosition = Math.max(position, eventPosition);
         return movesAnchor
                 ? new ReadMarker(
-                        threadRoot, newPosition, eventPosition, indexedLength > newPosition + 1 ? indexedLength : 0)
-                : new ReadMarker(threadRoot, newPosition, anchorPosition, orderLength);
+                        threadRoot,
+                        newPosition,
+                        eventPosition,
+                        indexedLength > newPosition + 1 ? indexedLength : 0,
+                        headPositions)
+                : new ReadMarker(threadRoot, newPosition, anchorPosition, orderLength, headPositions);
     }
 }

@@ -25,7 +25,7 @@ final class ReadRanges {
         markersByThreadRoot = markers.isEmpty()
                 ? Map.of()
                 : markers.stream()
-                        .filter(marker -> Math.max(marker.position() + 1, marker.orderLength()) > startPosition)
+                        .filter(marker -> marker.getEndPosition() > startPosition)
                         .collect(Collectors.groupingBy(ReadMarker::threadRoot));
     }
 
@@ -41,6 +41,7 @@ final class ReadRanges {
     private boolean isCovered(int position, int threadRoot) {
         for (ReadMarker marker : markersByThreadRoot.getOrDefault(threadRoot, List.of())) {
             if (position <= marker.position()
+                    || isInPastOfHead(position, marker)
                     || (position < marker.orderLength()
                             && precedingOffsets
                                     .computeIfAbsent(marker, this::findPrecedingOffsets)
@@ -49,6 +50,13 @@ final class ReadRanges {
             }
         }
         return false;
+    }
+
+    private boolean isInPastOfHead(int position, ReadMarker marker) {
+        return !marker.headPositions().isEmpty()
+                && marker.headPositions().stream()
+                        .anyMatch(head ->
+                                position <= head && view.isInPast(view.getRoom().getEvent(position), head));
     }
 
     private BitSet findPrecedingOffsets(ReadMarker marker) {

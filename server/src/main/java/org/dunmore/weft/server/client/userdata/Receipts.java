@@ -39,6 +39,7 @@ import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -344,8 +345,8 @@ public final class Receipts {
                     // A later receipt may already be stored.
                     old -> old.position() > salvaged.position()
                                     || (old.position() == salvaged.position() && salvaged.orderLength() == 0)
-                            ? old
-                            : salvaged,
+                            ? old.addHeads(salvaged.headPositions())
+                            : salvaged.addHeads(old.headPositions()),
                     json.get("ts").longValue());
         }
         return SalvagedReceipts.hasAllEvents(room, json);
@@ -436,14 +437,22 @@ public final class Receipts {
                 threadRoot,
                 position,
                 json.path("anchor_position").intValue(position),
-                json.path("order_length").intValue(0));
+                json.path("order_length").intValue(0),
+                json.path("head_positions")
+                        .valueStream()
+                        .map(JsonNode::intValue)
+                        .toList());
     }
 
     private static ObjectNode encodeMarker(ReadMarker marker) {
-        return JsonFields.createObject()
+        ObjectNode json = JsonFields.createObject()
                 .put("log_position", marker.position())
                 .put("anchor_position", marker.anchorPosition())
                 .put("order_length", marker.orderLength());
+        if (!marker.headPositions().isEmpty()) {
+            marker.headPositions().forEach(json.putArray("head_positions")::add);
+        }
+        return json;
     }
 
     private RoomReceipts getReceipts(Room room) {

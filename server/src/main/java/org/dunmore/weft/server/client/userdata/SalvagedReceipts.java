@@ -79,7 +79,7 @@ final class SalvagedReceipts {
     }
 
     /**
-     * Returns the marker of {@code receipt} in the room's log, which must hold its event. It covers no message that was unread,
+     * Returns the marker of {@code receipt} in the room's log, which must hold its event. It covers the messages that were read and no other,
      * whatever the order of that log. Returns null if the room has gained none of the receipt's events since the last call.
      */
     static @Nullable ReadMarker convertMarker(Room room, int threadRoot, ObjectNode receipt) {
@@ -96,7 +96,12 @@ final class SalvagedReceipts {
                 .findFirst()
                 .orElse(-1);
         boolean coversLaterEvents = orderLength > position + 1 && anchorPosition >= 0 && anchorPosition < orderLength;
-        return new ReadMarker(threadRoot, position, anchorPosition, coversLaterEvents ? orderLength : 0);
+        return new ReadMarker(
+                threadRoot,
+                position,
+                anchorPosition,
+                coversLaterEvents ? orderLength : 0,
+                logHeads.stream().map(room::findPosition).toList());
     }
 
     static boolean hasAllEvents(Room room, ObjectNode receipt) {
