@@ -70,6 +70,10 @@ class UpgradeTest {
             }
             assertThat(LocalFederation.runCommand("verify", "--config", config)).contains("in " + roomCount + " rooms");
             federation.startOnFreePorts("north");
+            if (!hasData) {
+                // No other server runs, so the list of rooms would wait for one.
+                LocalFederation.runCommand("accept-data-loss", "--config", config);
+            }
             JsonClient alice = federation.createClient(
                     "north", expected.path("access_token").asString());
 
