@@ -183,12 +183,16 @@ public final class CatchUpInterceptor implements Router.Interceptor {
                         context.eventLoop());
     }
 
-    /** Returns whether {@code failure} is a 403 or 404 that events which another server may still return could prevent. */
+    /** Returns whether {@code failure} is a 403, a 404 or a refused list of rooms that what another server may still return could prevent. */
     private boolean mayResultFromLoss(Request request, @Nullable RoomId roomId, String userId, Throwable failure) {
         String errorCode = ClientErrors.mapException(Objects.requireNonNullElse(failure.getCause(), failure))
                         instanceof MatrixException error
                 ? error.getErrorCode()
                 : "";
+        if (errorCode.equals(ClientErrors.CATCHING_UP)
+                && getSegment(request, ENDPOINT_INDEX).equals("joined_rooms")) {
+            return serverLog.hasOutdatedLists();
+        }
         boolean forbidden = errorCode.equals("M_FORBIDDEN");
         if (!(forbidden || errorCode.equals("M_NOT_FOUND")) || !mayLackEvents(roomId)) {
             return false;
