@@ -124,12 +124,16 @@ public final class EvictedHistory {
         return plan;
     }
 
-    /** The rules, the rights to files and the proofs of a server's rooms read the other events at any time. */
+    /**
+     * The rules, the rights to files and the proofs of a server's rooms read the other events at any time. A long summary would
+     * enlarge the segment, which is loaded as a whole.
+     */
     private boolean isEvictable(StoredEvent event) {
         return !event.isMerge()
                 && !Remnants.hasRemnant(event.getType(), event.isState())
                 && event.getErasure() == null
-                && !event.getPackedBody().mayHaveMediaUri();
+                && !event.getPackedBody().mayHaveMediaUri()
+                && computeSummary(event).length <= TextStore.MAX_SHORT_TEXT_BYTES;
     }
 
     private boolean isHead(StoredEvent event) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -25,6 +26,23 @@ class StorageGrowthTest extends EvictionFixture {
         evictHistory(0);
 
         assertThat(countStubs(0)).as("stubs written on the full disk").isEqualTo(0);
+    }
+
+    /** A stub holds its summary inside the segment, and with {@code 1e6} serialized as {@code 1000000.0}. */
+    @Test
+    void messageWithALongSummaryIsNotEvicted() {
+        SimulatedUser user = fixture.getUser(0);
+        String content = "{\"m.mentions\":[" + "1e6,".repeat(16_000) + "1]}";
+        EventId eventId = simulation.awaitResult(
+                user.sendEvents(fixture.roomId(), List.of(user.createBody("m.room.message", null, content))));
+
+        createEvictedHistory();
+
+        Room room = fixture.getRoom(0);
+        assertThat(room.getEvent(room.findPosition(eventId)).getLocalBody().content())
+                .hasSize(content.length());
+        assertThat(EvictionRule.checkRoom(simulation, fixture.getServer(0), room, true))
+                .isGreaterThan(1000);
     }
 
     @Test
