@@ -55,7 +55,6 @@ class DelayedMentionPushTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a pusher starts at the join, not at the invite", withExceptions = AssertionError.class)
     void mentionBetweenAnInviteAndItsAcceptanceIsPushed() throws InterruptedException {
         setPusher();
         amal.post("/rooms/" + roomId + "/invite", "{'user_id':'@bo:a.test'}").assertOk();

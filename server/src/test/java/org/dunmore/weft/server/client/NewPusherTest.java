@@ -16,7 +16,6 @@ import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first event that a new pusher gets. */
 class NewPusherTest {
@@ -53,9 +52,6 @@ class NewPusherTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the start of the skipped events outlasts the user's last pusher",
-            withExceptions = AssertionError.class)
     void getsNoMentionFromBetweenARejoinAndItsCreation() throws InterruptedException {
         bo.joinRoom(roomId).assertOk();
         setPusher();

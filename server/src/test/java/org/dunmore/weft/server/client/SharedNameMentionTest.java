@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Mentions by display names that share a word. */
 class SharedNameMentionTest {
@@ -13,9 +12,6 @@ class SharedNameMentionTest {
     private final String roomId = amal.createRoom("{'preset':'public_chat'}");
 
     @Test
-    @ExpectedToFail(
-            value = "the limit of 64 mentions applies to the candidates, before their names are matched",
-            withExceptions = AssertionError.class)
     void nameHighlightsAlthough64EarlierNamesShareItsLongestWord() {
         for (int index = 0; index < 64; index++) {
             joinVolunteer(index);

@@ -4,9 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashSet;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
@@ -23,12 +29,14 @@ public final class LocalNames {
     private final String serverName;
 
     /** A text that has a name has each of its ASCII words, so the longest one is its key. */
-    private final Int2ObjectMap<Set<String>> usersByWordHash = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectMap<Set<Name>> namesByWordHash = new Int2ObjectOpenHashMap<>(0);
 
     /** By the first code point of a name without an ASCII word. */
-    private final Int2ObjectMap<Set<String>> usersByCodePoint = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectMap<Set<Name>> namesByCodePoint = new Int2ObjectOpenHashMap<>(0);
 
     private int stateEventCount;
+
+    private record Name(String lowerCaseText, String userId) {}
 
     public LocalNames(Room room, String serverName) {
         this.room = room;
@@ -42,32 +50,35 @@ public final class LocalNames {
                 content,
                 true,
                 (hash, offset, _) ->
-                        usersByWordHash.containsKey(hash) || (hash == ROOM_HASH && content[offset - 1] == '@'))) {
+                        namesByWordHash.containsKey(hash) || (hash == ROOM_HASH && content[offset - 1] == '@'))) {
             return true;
         }
-        return !usersByCodePoint.isEmpty()
+        return !namesByCodePoint.isEmpty()
                 && new String(content, UTF_8)
                         .toLowerCase(Locale.ROOT)
                         .codePoints()
-                        .anyMatch(usersByCodePoint::containsKey);
+                        .anyMatch(namesByCodePoint::containsKey);
     }
 
     /** Returns a superset of the users whose name is in the body of {@code event}, other than its sender. */
     public Set<String> listCandidates(PushEvent event) {
         readMemberEvents();
         String body = event.getLowerCaseBody();
-        Set<String> userIds = new LinkedHashSet<>();
+        IntSet hashes = new IntLinkedOpenHashSet();
         var _ = anyWordMatches(body.getBytes(UTF_8), false, (hash, _, _) -> {
-            userIds.addAll(usersByWordHash.getOrDefault(hash, Set.of()));
+            hashes.add(hash);
             return false;
         });
-        if (!usersByCodePoint.isEmpty()) {
-            body.codePoints()
-                    .distinct()
-                    .forEach(point -> userIds.addAll(usersByCodePoint.getOrDefault(point, Set.of())));
-        }
-        userIds.remove(event.getSender());
-        return userIds;
+        IntStream codePoints = namesByCodePoint.isEmpty()
+                ? IntStream.empty()
+                : body.codePoints().distinct();
+        return Stream.concat(
+                        hashes.intStream().mapToObj(namesByWordHash::get), codePoints.mapToObj(namesByCodePoint::get))
+                .filter(Objects::nonNull)
+                .flatMap(Set::stream)
+                .filter(name -> !name.userId.equals(event.getSender()) && body.contains(name.lowerCaseText))
+                .map(Name::userId)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     private void readMemberEvents() {
@@ -88,21 +99,21 @@ public final class LocalNames {
     private void addName(String userId, String name) {
         byte[] bytes = name.getBytes(UTF_8);
         if (anyWordMatches(bytes, false, (_, _, _) -> true)) {
-            addUser(usersByWordHash, hashLongestWord(bytes), userId);
+            indexName(namesByWordHash, hashLongestWord(bytes), new Name(name, userId));
         } else if (!name.isEmpty()) {
-            addUser(usersByCodePoint, name.codePointAt(0), userId);
+            indexName(namesByCodePoint, name.codePointAt(0), new Name(name, userId));
         }
     }
 
-    /** Most keys have one user, for whom an immutable set takes a tenth of the heap. */
-    private static void addUser(Int2ObjectMap<Set<String>> usersByKey, int key, String userId) {
-        Set<String> userIds = usersByKey.getOrDefault(key, Set.of());
-        if (userIds.isEmpty()) {
-            usersByKey.put(key, Set.of(userId));
-        } else if (!userIds.contains(userId)) {
-            Set<String> grownIds = userIds.size() == 1 ? new LinkedHashSet<>(userIds) : userIds;
-            grownIds.add(userId);
-            usersByKey.put(key, grownIds);
+    /** Most keys have one name, for which an immutable set takes a tenth of the heap. */
+    private static void indexName(Int2ObjectMap<Set<Name>> namesByKey, int key, Name name) {
+        Set<Name> names = namesByKey.getOrDefault(key, Set.of());
+        if (names.isEmpty()) {
+            namesByKey.put(key, Set.of(name));
+        } else if (!names.contains(name)) {
+            Set<Name> grownNames = names.size() == 1 ? new LinkedHashSet<>(names) : names;
+            grownNames.add(name);
+            namesByKey.put(key, grownNames);
         }
     }
 

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
@@ -121,7 +122,7 @@ record Notifications(ServerContext context, TimelineServices timeline, Function<
         boolean isDue = (member != null && member.getPosition() == position)
                 ? !timeline.userData().isInviteDeclined(userId, room)
                 : access.isJoined()
-                        && position > view.getMembershipStartPosition(requireNonNull(access.findLatestJoin()))
+                        && position > Memberships.findUnreadStartPosition(view, requireNonNull(access.findLatestJoin()))
                         && access.canSee(position);
         return isDue ? PushEvent.readEvent(view, position, bodyReader) : null;
     }

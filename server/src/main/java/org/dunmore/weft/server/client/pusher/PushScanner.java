@@ -80,7 +80,13 @@ final class PushScanner implements FeedConsumer {
         this.invites = invites;
         this.gaps = gaps;
         liveEvents = new LiveEvents(timeline.rooms());
-        pushers.addChangeListener(_ -> {
+        pushers.addChangeListener(userId -> {
+            if (pushers.listPushers(userId).isEmpty()) {
+                timeline.rooms().getRooms().stream()
+                        .filter(room -> room.getStateGraph().namesUser(userId)
+                                && skippedEvents.findStartPosition(room, userId) >= 0)
+                        .forEach(room -> skippedEvents.deleteStartPosition(room, userId));
+            }
             membersByRoom.clear();
             idleLengthsByRoom.clear();
         });

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.client.push.PushEvent;
@@ -37,7 +38,8 @@ final class Recipient {
         if (member == null || rules.getMode() == RoomRules.Mode.MUTED) {
             startPosition = Integer.MAX_VALUE;
         } else {
-            startPosition = access.isJoined() ? view.getMembershipStartPosition(member) : member.getPosition();
+            startPosition =
+                    access.isJoined() ? Memberships.findUnreadStartPosition(view, member) : member.getPosition();
         }
         answeredPositions = member == null || !access.isJoined() ? List.of() : view.listAnsweredPositions(member);
     }
@@ -59,7 +61,9 @@ final class Recipient {
         }
         PushRules.Outcome outcome = rules.evaluateRules(event, userId).outcome();
         if (outcome == PushRules.Outcome.NONE
-                || !(access.isJoined() ? access.canSee(position) : position == startPosition)) {
+                || !(access.isJoined()
+                        ? position > startPosition && access.canSee(position)
+                        : position == startPosition)) {
             return;
         }
         if (outcome == PushRules.Outcome.HIGHLIGHT) {
