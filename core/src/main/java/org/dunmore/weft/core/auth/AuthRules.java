@@ -45,6 +45,8 @@ public final class AuthRules {
                     UNFEDERATED_RANKED_CREATE,
                     REGISTER_CREATE,
                     UNFEDERATED_REGISTER_CREATE,
+                    CORRECTED_REGISTER_CREATE,
+                    UNFEDERATED_CORRECTED_REGISTER_CREATE,
                     INITIAL_JOIN -> null;
             case MEMBER -> findMemberViolation(change, levels, joinRule, senderMembership, targetMembership);
             case USER_SEAL, SERVER_SEAL ->

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The content of a power levels event in {@link RoomVersion#WEFT_2}, which lists only the entries that it changes. */
+/** The content of a power levels event in a room version with registers, which lists only the entries that it changes. */
 public final class LevelDelta {
     /** The section of the integers at the top level of the content. */
     public static final String PROPERTIES = "";

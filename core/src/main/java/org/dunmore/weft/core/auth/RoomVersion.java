@@ -11,7 +11,9 @@ public enum RoomVersion {
     /** The ranked replay. The authorization rules are those of {@link #MATRIX_12}. */
     WEFT_1("org.dunmore.weft.1"),
     /** Each level, threshold and membership is its own register (docs/spec/registers.md). */
-    WEFT_2("org.dunmore.weft.2");
+    WEFT_2("org.dunmore.weft.2"),
+    /** The registers of {@link #WEFT_2}, with corrected readings. */
+    WEFT_3("org.dunmore.weft.3");
 
     private final String identifier;
 
@@ -28,6 +30,11 @@ public enum RoomVersion {
 
     public static List<String> listIdentifiers() {
         return Arrays.stream(values()).map(RoomVersion::getIdentifier).toList();
+    }
+
+    /** Returns whether the state is resolved by docs/spec/registers.md. */
+    public boolean hasRegisters() {
+        return this == WEFT_2 || this == WEFT_3;
     }
 
     public String getIdentifier() {

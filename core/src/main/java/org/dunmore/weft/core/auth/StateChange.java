@@ -47,14 +47,18 @@ public record StateChange(
         /** A create event of {@link RoomVersion#WEFT_2}. */
         REGISTER_CREATE,
         UNFEDERATED_REGISTER_CREATE,
-        /** A power levels event of {@link RoomVersion#WEFT_2}, whose content is a {@link LevelDelta}. */
-        LEVEL_DELTA;
+        /** A power levels event of a version with registers, whose content is a {@link LevelDelta}. */
+        LEVEL_DELTA,
+        /** A create event of {@link RoomVersion#WEFT_3}. */
+        CORRECTED_REGISTER_CREATE,
+        UNFEDERATED_CORRECTED_REGISTER_CREATE;
 
         static Kind getCreateKind(RoomVersion version, boolean isFederated) {
             return switch (version) {
                 case MATRIX_12 -> isFederated ? CREATE : UNFEDERATED_CREATE;
                 case WEFT_1 -> isFederated ? RANKED_CREATE : UNFEDERATED_RANKED_CREATE;
                 case WEFT_2 -> isFederated ? REGISTER_CREATE : UNFEDERATED_REGISTER_CREATE;
+                case WEFT_3 -> isFederated ? CORRECTED_REGISTER_CREATE : UNFEDERATED_CORRECTED_REGISTER_CREATE;
             };
         }
 
@@ -64,6 +68,7 @@ public record StateChange(
                 case CREATE, UNFEDERATED_CREATE -> RoomVersion.MATRIX_12;
                 case RANKED_CREATE, UNFEDERATED_RANKED_CREATE -> RoomVersion.WEFT_1;
                 case REGISTER_CREATE, UNFEDERATED_REGISTER_CREATE -> RoomVersion.WEFT_2;
+                case CORRECTED_REGISTER_CREATE, UNFEDERATED_CORRECTED_REGISTER_CREATE -> RoomVersion.WEFT_3;
                 default -> null;
             };
         }
@@ -71,7 +76,8 @@ public record StateChange(
         boolean isUnfederatedCreate() {
             return this == UNFEDERATED_CREATE
                     || this == UNFEDERATED_RANKED_CREATE
-                    || this == UNFEDERATED_REGISTER_CREATE;
+                    || this == UNFEDERATED_REGISTER_CREATE
+                    || this == UNFEDERATED_CORRECTED_REGISTER_CREATE;
         }
 
         public boolean hasPowerLevels() {

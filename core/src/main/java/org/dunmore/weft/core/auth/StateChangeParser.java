@@ -49,7 +49,7 @@ public final class StateChangeParser {
     /**
      * Parses a state event other than the root.
      *
-     * @param levelsBefore the power levels of the state before the event; not read in {@link RoomVersion#WEFT_2}
+     * @param levelsBefore the power levels of the state before the event; not read in a version with registers
      * @param followsCreate whether the state before the event holds only {@code create}
      */
     public StateChange parseChange(
@@ -88,7 +88,7 @@ public final class StateChangeParser {
                             && Identifiers.isServerName(stateKey.substring(StateChange.SERVER_SEAL_PREFIX.length())),
                     "a seal's state_key must be 'user:' and a user ID, or 'server:' and a server name");
         } else if (type.equals(EventTypes.POWER_LEVELS) && stateKey.isEmpty()) {
-            if (create.kind().findRoomVersion() == RoomVersion.WEFT_2) {
+            if (requireNonNull(create.kind().findRoomVersion()).hasRegisters()) {
                 kind = Kind.LEVEL_DELTA;
             } else {
                 kind = Kind.POWER_LEVELS;

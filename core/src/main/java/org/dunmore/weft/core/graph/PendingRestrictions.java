@@ -10,7 +10,6 @@ import java.util.Set;
 import org.dunmore.weft.core.auth.LevelDelta;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -184,7 +183,7 @@ public final class PendingRestrictions {
                             !content.path("history_visibility").stringValue("").equals("world_readable");
                 case EventTypes.POWER_LEVELS -> {
                     changesLevels = true;
-                    if (room.getStateGraph().getRoomVersion() != RoomVersion.WEFT_2) {
+                    if (!room.getStateGraph().getRoomVersion().hasRegisters()) {
                         levelEntries.clear();
                     }
                     LevelDelta.parseEntries(body, PowerLevels.NONE)

@@ -86,20 +86,31 @@ final class OperationCheck {
     }
 
     Readings createReadings(int operation) {
+        return createReadings(operation, false);
+    }
+
+    private Readings createReadings(int operation, boolean isFinal) {
         return new Readings(
                 graph,
                 decisions,
                 lineages,
                 new OperationReader(graph, operation, operations.getEvent(operation)),
-                restrictionListener);
+                restrictionListener,
+                this::isStanding,
+                isFinal);
     }
 
     /** Returns the status that the check gives {@code operation} with a level of at most {@code maxLevel}. */
     OperationStatus checkOperation(int operation, long maxLevel) {
+        return checkOperation(operation, maxLevel, false);
+    }
+
+    /** With {@code isFinal} it is the final check, which is at least as strict, and the same without the corrections. */
+    OperationStatus checkOperation(int operation, long maxLevel, boolean isFinal) {
         IntArrayList deferred = new IntArrayList(0);
         while (true) {
             if (deferred.isEmpty()) {
-                OperationStatus status = applyRules(operation, maxLevel);
+                OperationStatus status = applyRules(operation, maxLevel, isFinal);
                 if (deferredOperation == NONE) {
                     return status;
                 }
@@ -116,12 +127,14 @@ final class OperationCheck {
     }
 
     /**
-     * The final check of {@code operation}, which has passed {@link #checkOperation} with its sender's {@code level}. An undecided base
+     * The last test of {@code operation}, which has passed {@link #checkOperation} with its sender's {@code level}. An undecided base
      * of its target's level has at most that level, so it cannot replace a value that is too high for {@code operation} itself.
+     * The corrections need no such test, because their base stands.
      */
     OperationStatus checkInheritedLevels(int operation, long level) {
         OperationKind kind = operations.getKind(operation);
-        if (level == PowerLevels.INFINITE
+        if (graph.hasCorrections
+                || level == PowerLevels.INFINITE
                 || (kind != OperationKind.LEVEL && kind.list != ListKind.REMOVALS)
                 || operations.writesOwnLevel(operation)) {
             return OperationStatus.VALID;
@@ -175,7 +188,8 @@ final class OperationCheck {
             return true;
         }
         recursionDepth++;
-        boolean isStanding = applyRules(operation, operations.getInitialLevel(operation)) == OperationStatus.VALID;
+        boolean isStanding =
+                applyRules(operation, operations.getInitialLevel(operation), false) == OperationStatus.VALID;
         recursionDepth--;
         if (deferredOperation == NONE) {
             standingResults.put(operation, isStanding);
@@ -183,19 +197,24 @@ final class OperationCheck {
         return isStanding;
     }
 
-    private OperationStatus applyRules(int operation, long maxLevel) {
+    private OperationStatus applyRules(int operation, long maxLevel, boolean isFinal) {
         graph.steps.addSteps(8);
         if (operations.hasFlag(operation, Operations.INITIAL_FLAG)) {
             return OperationStatus.VALID;
         }
-        Readings readings = createReadings(operation);
+        Readings readings = createReadings(operation, isFinal);
         OperationKind kind = operations.getKind(operation);
         int sender = operations.getSender(operation);
         if (!kind.needsJoinedSender()) {
             return toStatus(permitsOwnMembership(readings, kind, sender));
         }
         int join = readings.getCitedWrite(sender, RegisterField.PRESENCE);
-        if (!isStanding(join) || readings.hasRival(sender, ListKind.REMOVALS, join, _ -> true)) {
+        // The check of an undecided join can walk over all earlier joins of its sender, which is too slow for each
+        // base.
+        boolean isJoined = (recursionDepth > 0 && kind.writesEntry())
+                ? decisions.getStatus(join) != OperationStatus.CANCELED
+                : isStanding(join);
+        if (!isJoined || readings.hasRival(sender, ListKind.REMOVALS, join, _ -> true)) {
             return OperationStatus.CANCELED;
         }
         long level = readings.readSenderLevel(sender, maxLevel);
@@ -269,13 +288,24 @@ final class OperationCheck {
         }
         IntPredicate isBan = write -> operations.hasKind(write, OperationKind.BAN);
         int base = findAdmittingBase(readings, user, RegisterField.BAN, isBan.negate());
-        return !isBan.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, isBan);
+        return (!isBan.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, isBan))
+                || hasUncitedGrant(
+                        readings,
+                        user,
+                        OperationKind.UNBAN,
+                        unban -> !readings.hasWriteOutsidePast(user, ListKind.REMOVALS, unban, isBan));
     }
 
     private boolean isInvited(Readings readings, int user) {
         IntPredicate isInvite = write -> operations.hasKind(write, OperationKind.INVITE);
         int base = findAdmittingBase(readings, user, RegisterField.INVITATION, isInvite);
-        return isInvite.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, _ -> true);
+        return (isInvite.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, _ -> true))
+                || hasUncitedGrant(
+                        readings,
+                        user,
+                        OperationKind.INVITE,
+                        invite -> !readings.hasWriteOutsidePast(user, ListKind.REMOVALS, invite, _ -> true)
+                                && !readings.hasRival(user, ListKind.LEAVES, invite, readings::followsWrite));
     }
 
     /** Returns whether the reader, a join, returns from a removal that is not valid, to a membership that has not ended otherwise. */
@@ -284,7 +314,7 @@ final class OperationCheck {
         if (removal == NONE || decisions.getStatus(removal) == OperationStatus.VALID) {
             return false;
         }
-        return readings.listLatestAncestors(user, ListKind.JOINS)
+        return readings.listLatestAncestors(user, OperationKind.JOIN)
                 .intStream()
                 .anyMatch(join -> !readings.hasRival(user, ListKind.REMOVALS, join, _ -> true)
                         && !readings.hasRival(user, ListKind.LEAVES, join, readings::followsWrite)
@@ -294,8 +324,21 @@ final class OperationCheck {
     private boolean hasJoinRule(Readings readings, int minValue) {
         IntPredicate isPermissive = write -> (write == NONE ? INVITE_RULE : operations.getValue(write)) >= minValue;
         int base = findAdmittingBase(readings, Subjects.JOIN_RULE, RegisterField.VALUE, isPermissive);
-        return isPermissive.test(base)
-                && !readings.hasRival(Subjects.JOIN_RULE, ListKind.VALUES, base, isPermissive.negate());
+        return (isPermissive.test(base)
+                        && !readings.hasRival(Subjects.JOIN_RULE, ListKind.VALUES, base, isPermissive.negate()))
+                || hasUncitedGrant(
+                        readings,
+                        Subjects.JOIN_RULE,
+                        OperationKind.JOIN_RULE,
+                        rule -> isPermissive.test(rule)
+                                && !readings.hasWriteOutsidePast(
+                                        Subjects.JOIN_RULE, ListKind.VALUES, rule, isPermissive.negate()));
+    }
+
+    /** Of equal concurrent grants the reader cites only one. Returns whether a latest one that {@code filter} accepts stands. */
+    private boolean hasUncitedGrant(Readings readings, int subject, OperationKind kind, IntPredicate filter) {
+        return graph.hasCorrections
+                && readings.listLatestAncestors(subject, kind).intStream().anyMatch(filter.and(this::isStanding));
     }
 
     private int findAdmittingBase(Readings readings, int subject, RegisterField field, IntPredicate isPermissive) {

@@ -43,15 +43,22 @@ final class OperationWriter {
             return;
         }
         RegisterLevels levels = before.getLevels();
+        // The properties precede the users.
+        long defaultLevel = levels.getOwnValue(Subjects.USERS_DEFAULT);
         for (LevelDelta.Entry entry : levels.listChangedEntries(body)) {
             int subject = subjects.internEntry(entry.section(), entry.name());
+            boolean takesDefault = entry.level() == null && entry.section().equals(LevelDelta.USERS);
+            long value = takesDefault ? defaultLevel : levels.getNewValue(entry, subject);
+            if (graph.hasCorrections && subject == Subjects.USERS_DEFAULT) {
+                defaultLevel = value;
+            }
             addOperation(new Draft(
                     entry.isUserLevel() ? OperationKind.LEVEL : OperationKind.THRESHOLD,
                     entry.level() == null ? Operations.NULL_FLAG : 0,
                     subject,
                     sender,
                     first.argument(),
-                    levels.getNewValue(entry, subject)));
+                    value));
         }
     }
 

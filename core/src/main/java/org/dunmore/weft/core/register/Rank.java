@@ -32,7 +32,7 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
 
     static Rank createRank(RegisterGraph graph, int operation, int source, boolean isConfirmation) {
         long level = getLevel(graph.operations, operation, source);
-        int phase = isConfirmation ? JOIN_PHASE : selectPhase(graph.operations, operation, level);
+        int phase = isConfirmation ? JOIN_PHASE : selectPhase(graph, operation, level);
         return new Rank(level, phase, graph.getDepth(operation), operation, source, isConfirmation);
     }
 
@@ -98,7 +98,8 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
         return source == NONE ? 0 : operations.getValue(source);
     }
 
-    private static int selectPhase(Operations operations, int operation, long level) {
+    private static int selectPhase(RegisterGraph graph, int operation, long level) {
+        Operations operations = graph.operations;
         if (operations.hasFlag(operation, Operations.LATE_FLAG)) {
             return LATE_PHASE;
         }
@@ -109,7 +110,7 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
         if (operations.writesOwnLevel(operation)) {
             return OWN_LEVEL_PHASE;
         }
-        return operations.hasLevel(operation) && operations.getValue(operation) == level
+        return (graph.hasCorrections || operations.hasLevel(operation)) && operations.getValue(operation) == level
                 ? PROMOTION_PHASE
                 : DEFAULT_PHASE;
     }

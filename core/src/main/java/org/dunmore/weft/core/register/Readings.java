@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.register.ReadingCorrections.Absence;
+import org.jspecify.annotations.Nullable;
 
 /** Reads registers for one {@link Reader}: their bases, rivals and values (docs/spec/registers.md). */
 final class Readings {
@@ -16,6 +18,7 @@ final class Readings {
     private final Lineages lineages;
     private final Reader reader;
     private final IntConsumer restrictionListener;
+    private final ReadingCorrections corrections;
 
     // The strictest value of the present reading, and its write.
     private long value;
@@ -23,7 +26,7 @@ final class Readings {
 
     private IntConsumer undecidedBaseListener = _ -> {};
 
-    private enum Purpose {
+    enum Purpose {
         SENDER_LEVEL,
         /** Like SENDER_LEVEL, but an undecided base counts. */
         QUEUE_LEVEL,
@@ -35,19 +38,26 @@ final class Readings {
         }
     }
 
-    /** {@code restrictionListener} receives each rival that excludes the reader or makes a reading stricter. */
+    /**
+     * @param restrictionListener receives each rival that excludes the reader or makes a reading stricter
+     * @param isStanding tests whether an undecided write stands
+     * @param isFinal whether the readings are those of the final check
+     */
     Readings(
             RegisterGraph graph,
             Decisions decisions,
             Lineages lineages,
             Reader reader,
-            IntConsumer restrictionListener) {
+            IntConsumer restrictionListener,
+            IntPredicate isStanding,
+            boolean isFinal) {
         this.graph = graph;
         this.decisions = decisions;
         this.lineages = lineages;
         this.reader = reader;
         this.restrictionListener = restrictionListener;
         operations = graph.operations;
+        corrections = new ReadingCorrections(graph, decisions, reader, isStanding, isFinal);
     }
 
     /** Returns the lesser of {@code maxLevel} and the level of {@code sender}. */
@@ -112,20 +122,29 @@ final class Readings {
                         filter);
     }
 
+    /** Returns whether {@code filter} accepts a valid write that neither precedes {@code ancestor} nor follows the reader. */
+    boolean hasWriteOutsidePast(int subject, ListKind kind, int ancestor, IntPredicate filter) {
+        return hasWrite(
+                graph.lists.getFirstList(subject, kind), write -> graph.isAncestor(write, ancestor), false, filter);
+    }
+
     /** Returns whether the base of the entry {@code subject} is valid and concurrent with a rival, so that it can still win. */
     boolean hasContestedBase(int subject) {
-        int base = lineages.skipCanceledWrites(getCitedWrite(subject, RegisterField.VALUE), RegisterField.VALUE, false);
+        int base = findBase(subject, Purpose.TARGET_LEVEL);
         return base != NONE
                 && decisions.getStatus(base) == OperationStatus.VALID
                 && hasRival(subject, ListKind.VALUES, base, rival -> !graph.isAncestor(base, rival));
     }
 
     /** Returns the writes of that {@code kind} that precede the reader and no other such write, whatever their status. */
-    IntList listLatestAncestors(int subject, ListKind kind) {
+    IntList listLatestAncestors(int subject, OperationKind kind) {
         OperationLists lists = graph.lists;
         IntList writes = new IntArrayList();
-        for (int list = lists.getFirstList(subject, kind); list != NONE; list = lists.getNextList(list)) {
+        for (int list = lists.getFirstList(subject, kind.list); list != NONE; list = lists.getNextList(list)) {
             int count = lists.countPrefix(list, reader::followsWrite);
+            while (count > 0 && !operations.hasKind(lists.getOperation(list, count - 1), kind)) {
+                count--;
+            }
             if (count > 0) {
                 writes.add(lists.getOperation(list, count - 1));
             }
@@ -179,24 +198,27 @@ final class Readings {
 
     private long readEntry(int subject, int defaultProperty, Purpose purpose, long startValue) {
         value = startValue;
-        addReading(subject, defaultProperty, purpose);
+        addReading(subject, defaultProperty, purpose, null);
         return value;
     }
 
-    private void addReading(int subject, int defaultProperty, Purpose purpose) {
+    /** {@code absence} is null unless {@code subject} is read as the default of another entry. */
+    private void addReading(int subject, int defaultProperty, Purpose purpose, @Nullable Absence absence) {
         graph.steps.addSteps(4);
-        int base = lineages.skipCanceledWrites(
-                getCitedWrite(subject, RegisterField.VALUE), RegisterField.VALUE, purpose.takesMinimum());
+        int base = findBase(subject, purpose);
         if (base == NONE || purpose == Purpose.QUEUE_LEVEL || decisions.getStatus(base) != OperationStatus.UNDECIDED) {
-            addWrite(base, subject, defaultProperty, purpose);
+            addWrite(base, subject, defaultProperty, purpose, absence);
         } else if (operations.getSender(base) != subject) {
             undecidedBaseListener.accept(base);
         }
-        var _ = hasRival(subject, ListKind.VALUES, base, purpose == Purpose.TARGET_LEVEL, rival -> {
+        int rivalsStart = corrections.readsAllAncestors(purpose, absence) ? NONE : base;
+        var _ = hasRival(subject, ListKind.VALUES, rivalsStart, purpose == Purpose.TARGET_LEVEL, rival -> {
             long oldValue = value;
-            if (operations.getSender(rival) != subject
-                    || !(purpose == Purpose.TARGET_LEVEL || reader.writesOwnLevel())) {
-                addWrite(rival, subject, defaultProperty, purpose);
+            boolean isOwnWrite = operations.getSender(rival) == subject
+                    && (purpose == Purpose.TARGET_LEVEL || reader.writesOwnLevel())
+                    && !(graph.hasCorrections && reader.followsWrite(rival));
+            if (!isOwnWrite && !corrections.losesToBase(rival, base, purpose)) {
+                addWrite(rival, subject, defaultProperty, purpose, absence);
             }
             if (value != oldValue) {
                 restrictionListener.accept(rival);
@@ -205,15 +227,26 @@ final class Readings {
         });
     }
 
-    private void addWrite(int write, int subject, int defaultProperty, Purpose purpose) {
+    private int findBase(int subject, Purpose purpose) {
+        int base = lineages.skipCanceledWrites(
+                getCitedWrite(subject, RegisterField.VALUE), RegisterField.VALUE, purpose.takesMinimum());
+        while (corrections.skipsBase(base, purpose)) {
+            base = lineages.skipCanceledWrites(
+                    lineages.getPreviousWrite(base, RegisterField.VALUE), RegisterField.VALUE, false);
+        }
+        return base;
+    }
+
+    private void addWrite(int write, int subject, int defaultProperty, Purpose purpose, @Nullable Absence absence) {
         if (operations.hasLevel(write) || Subjects.isProperty(subject)) {
             long written = write == NONE ? Subjects.getPropertyDefault(subject) : operations.getValue(write);
-            if (purpose.takesMinimum() ? written < value : written > value) {
+            if ((purpose.takesMinimum() ? written < value : written > value)
+                    && !corrections.omitsWrite(write, subject, purpose, absence)) {
                 value = written;
                 source = write;
             }
-        } else if (defaultProperty != NONE) {
-            addReading(defaultProperty, NONE, purpose);
+        } else if (defaultProperty != NONE && !corrections.omitsWrite(write, subject, purpose, null)) {
+            addReading(defaultProperty, NONE, purpose, new Absence(subject, write));
         }
     }
 }

@@ -7,6 +7,7 @@ import java.util.SequencedMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -15,7 +16,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 
 /**
- * The operations of a room of the version {@code org.dunmore.weft.2} (docs/spec/registers.md), with their indexes. It holds nothing
+ * The operations of a room whose version has registers (docs/spec/registers.md), with their indexes. It holds nothing
  * that depends on a frontier: that is in each {@link Resolution}. Events are numbered in the order in which they are added.
  */
 public final class RegisterGraph {
@@ -24,6 +25,9 @@ public final class RegisterGraph {
     final Subjects subjects;
     final Operations operations;
     final OperationLists lists;
+
+    /** Whether the section "Corrections" of docs/spec/registers.md applies. */
+    final boolean hasCorrections;
 
     /** The results of {@link RegisterLevels#toPowerLevels} that were used last. */
     final SequencedMap<RegisterLevels, PowerLevels> levelTables = new LinkedHashMap<>();
@@ -38,7 +42,12 @@ public final class RegisterGraph {
      * @param idSource returns the ID of an event
      * @param rootLevelsSource returns the levels after the room's root, which name the creators
      */
-    public RegisterGraph(PageCache pages, IntFunction<EventId> idSource, Supplier<PowerLevels> rootLevelsSource) {
+    public RegisterGraph(
+            RoomVersion version,
+            PageCache pages,
+            IntFunction<EventId> idSource,
+            Supplier<PowerLevels> rootLevelsSource) {
+        hasCorrections = version != RoomVersion.WEFT_2;
         this.idSource = idSource;
         this.rootLevelsSource = rootLevelsSource;
         Supplier<IndexArray> arrayFactory = () -> {
@@ -108,6 +117,12 @@ public final class RegisterGraph {
     boolean isAncestor(int ancestor, int operation) {
         return ancestor < operation
                 && ancestry.isAncestor(operations.getEvent(ancestor), operations.getEvent(operation));
+    }
+
+    /** Returns whether {@code operation} precedes {@code other} or has its event. False if {@code other} is NONE. */
+    boolean isAtOrBefore(int operation, int other) {
+        return other != Operations.NONE
+                && (operations.getEvent(operation) == operations.getEvent(other) || isAncestor(operation, other));
     }
 
     int getDepth(int operation) {

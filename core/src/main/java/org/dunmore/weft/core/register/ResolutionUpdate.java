@@ -37,8 +37,8 @@ public final class ResolutionUpdate {
 
     private final Deque<Notice> notices = new ArrayDeque<>();
 
-    /** Level operations that may have begun or ceased to stand, which concerns the inherited levels of their descendants. */
-    private final IntArrayList changedBases = new IntArrayList();
+    /** Writes of entries that may have begun or ceased to stand, which concerns those who read them as a target's level or a threshold. */
+    private final Deque<Notice> changedBases = new ArrayDeque<>();
 
     private final PriorityQueue<Item> queue;
     private final IntSet queuedOperations = new IntOpenHashSet();
@@ -117,8 +117,7 @@ public final class ResolutionUpdate {
         } else if (!notices.isEmpty()) {
             deliverNotice(notices.remove());
         } else if (!changedBases.isEmpty()) {
-            int write = changedBases.popInt();
-            notifyReaders(operations.getSubject(write), ListKind.TARGET_READERS, new Notice(write, Effect.ANY, false));
+            notifyBaseReaders(changedBases.removeLast());
         } else if (!queue.isEmpty()) {
             examineItem(queue.remove());
         } else if (!changedWrites.isEmpty()) {
@@ -230,8 +229,10 @@ public final class ResolutionUpdate {
             }
         }
         // An operation that is canceled with this level is canceled with any lower one.
-        OperationStatus status = check.checkOperation(operation, rank.level());
-        int source = rank.isConfirmation() || status == OperationStatus.CANCELED
+        OperationStatus status = check.checkOperation(operation, rank.level(), true);
+        boolean isCanceled = status == OperationStatus.CANCELED
+                && (!graph.hasCorrections || check.checkOperation(operation, rank.level()) == OperationStatus.CANCELED);
+        int source = rank.isConfirmation() || isCanceled
                 ? rank.source()
                 : check.createReadings(operation).findLevelSource(operations.getSender(operation), rank);
         if (source != rank.source()) {
@@ -280,7 +281,7 @@ public final class ResolutionUpdate {
         editor.setDecision(operation, Rank.NO_DECISION);
         OperationKind kind = operations.getKind(operation);
         if (kind.canRevoke() || kind.canAdmit() || kind == OperationKind.KNOCK) {
-            notices.add(new Notice(operation, Effect.ANY, false));
+            notices.add(new Notice(operation, Effect.ANY, maySeparateDefault(operation)));
         }
         if (Rank.getStatus(decision).canBeRival()) {
             reportValidityChange(operation, Effect.RELAXES);
@@ -353,10 +354,10 @@ public final class ResolutionUpdate {
         boolean keepsDecision = (effect == Effect.RESTRICTS && decision == Rank.CANCELED_DECISION)
                 || (effect == Effect.RELAXES && decision == Rank.VALID_DECISION);
         boolean canAdmit = operations.getKind(reader).canAdmit();
-        boolean hidesDefault = operations.getKind(reader) == OperationKind.LEVEL
-                && mayDefaultReach(Rank.getLevel(operations, reader, Rank.getSource(decision)));
-        if ((keepsDecision && !canAdmit && !hidesDefault)
-                || latestDecisions.getStatus(reader) != OperationStatus.UNDECIDED) {
+        boolean isBase = graph.hasCorrections
+                ? operations.getKind(reader).writesEntry()
+                : operations.getKind(reader) == OperationKind.LEVEL && mayHideDefault(reader);
+        if ((keepsDecision && !canAdmit && !isBase) || latestDecisions.getStatus(reader) != OperationStatus.UNDECIDED) {
             return;
         }
         if (!keepsDecision) {
@@ -365,13 +366,47 @@ public final class ResolutionUpdate {
         // Whether the reader stands before its decision can change even if that decision does not.
         if (canAdmit) {
             notices.add(new Notice(reader, effect, false));
-        } else if (hidesDefault) {
-            changedBases.add(reader);
+        } else if (isBase) {
+            changedBases.add(
+                    new Notice(reader, graph.hasCorrections ? effect : Effect.ANY, maySeparateDefault(reader)));
         }
     }
 
-    /** Returns false only if the default level is below {@code level} in every reading. */
-    private boolean mayDefaultReach(long level) {
+    private void notifyBaseReaders(Notice notice) {
+        int subject = operations.getSubject(notice.write);
+        if (graph.hasCorrections
+                && (subject == Subjects.USERS_DEFAULT || operations.getKind(notice.write) == OperationKind.THRESHOLD)) {
+            deliverNotice(notice);
+            return;
+        }
+        notifyReaders(subject, ListKind.TARGET_READERS, notice);
+        if (graph.hasCorrections) {
+            notifyReaders(graph.subjects.getServer(subject), ListKind.TARGET_READERS, notice);
+        }
+    }
+
+    /** Returns false only if the status of {@code write} omits no other write from the reading of a concurrent operation. */
+    private boolean maySeparateDefault(int write) {
+        if (!graph.hasCorrections || !operations.getKind(write).writesEntry()) {
+            return false;
+        }
+        if (operations.getKind(write) == OperationKind.THRESHOLD) {
+            return true;
+        }
+        OperationLists lists = graph.lists;
+        for (int list = lists.getFirstList(Subjects.USERS_DEFAULT, ListKind.VALUES);
+                list != NONE;
+                list = lists.getNextList(list)) {
+            if (graph.isAtOrBefore(write, lists.getOperation(list, lists.getSize(list) - 1))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns false only if the default level is below the level of the decision of {@code write} in every reading. */
+    private boolean mayHideDefault(int write) {
+        long level = Rank.getLevel(operations, write, Rank.getSource(editor.getDecision(write)));
         return level <= 0 || !new FrontierQueries(graph).hasOnlyValues(Subjects.USERS_DEFAULT, value -> value < level);
     }
 }

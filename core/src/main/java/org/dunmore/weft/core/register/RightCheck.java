@@ -77,7 +77,8 @@ public final class RightCheck {
     }
 
     private boolean permitsRedaction(Decisions decisions) {
-        Readings readings = new Readings(graph, decisions, new Lineages(graph, decisions), reader, _ -> {});
+        Readings readings =
+                new Readings(graph, decisions, new Lineages(graph, decisions), reader, _ -> {}, _ -> true, true);
         return permitsType(decisions, readings, EventTypes.REDACTION, false)
                 && !readings.hasRival(sender, ListKind.LEAVES, getJoin(), _ -> true)
                 && (initialLevel < before.getLevels().getOwnValue(Subjects.REDACT)
@@ -112,7 +113,11 @@ public final class RightCheck {
                 revocations.add(operations.getEvent(write));
             }
         };
-        if (permitsType(decisions, new Readings(graph, decisions, lineages, reader, collector), type, isState)) {
+        if (permitsType(
+                decisions,
+                new Readings(graph, decisions, lineages, reader, collector, _ -> true, true),
+                type,
+                isState)) {
             return NONE;
         }
         OperationCheck check = new OperationCheck(graph, decisions, lineages, collector);

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.collection.PersistentBitSet;
@@ -24,7 +25,7 @@ import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The states of a room of {@code RoomVersion.WEFT_2}. The state of a new frontier is derived from the nearest known one, which
+ * The states of a room whose version has registers. The state of a new frontier is derived from the nearest known one, which
  * need not be an ancestor.
  */
 final class RegisterStates implements FrontierStates {
@@ -87,6 +88,7 @@ final class RegisterStates implements FrontierStates {
     RegisterStates(
             KeyValueStore store,
             int roomNumber,
+            RoomVersion version,
             PageCache pages,
             AuthGraph events,
             FrontierTable table,
@@ -98,7 +100,7 @@ final class RegisterStates implements FrontierStates {
         this.table = table;
         this.merger = merger;
         this.work = work;
-        graph = new RegisterGraph(pages, events::getId, () -> events.getPowerLevels(AuthGraph.NONE));
+        graph = new RegisterGraph(version, pages, events::getId, () -> events.getPowerLevels(AuthGraph.NONE));
         store.scanPrefix(Table.REGISTER_OPERATIONS.createKey(roomNumber), (_, block) -> {
             graph.readBlock(block);
             return true;

@@ -47,7 +47,7 @@ public final class RoomState {
 
     private final int size;
 
-    /** Null unless the room has {@code RoomVersion.WEFT_2}. */
+    /** Null unless the room's version has registers. */
     final @Nullable Resolution resolution;
 
     private RoomState(

@@ -2,7 +2,6 @@ package org.dunmore.weft.core.view;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
@@ -14,7 +13,7 @@ final class ConcurrentSeals {
     private ConcurrentSeals() {}
 
     static boolean hasRegisters(Room room) {
-        return room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2;
+        return room.getStateGraph().getRoomVersion().hasRegisters();
     }
 
     /** Returns the seals in force with {@code stateKey}, other than the one in the current state. */

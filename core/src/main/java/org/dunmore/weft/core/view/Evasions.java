@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -78,7 +77,7 @@ final class Evasions {
     }
 
     private boolean hasRegisters() {
-        return room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2;
+        return room.getStateGraph().getRoomVersion().hasRegisters();
     }
 
     /** The result need not name the sender: it can be a ban of the user who promoted or invited them. */

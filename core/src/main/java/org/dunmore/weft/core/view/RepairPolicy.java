@@ -2,7 +2,6 @@ package org.dunmore.weft.core.view;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventBody;
@@ -80,7 +79,7 @@ public final class RepairPolicy {
 
     /** A merge of registers drops no revocation. */
     private static boolean hasRepairs(Room room) {
-        return !room.isDeleted() && room.getStateGraph().getRoomVersion() != RoomVersion.WEFT_2;
+        return !room.isDeleted() && !room.getStateGraph().getRoomVersion().hasRegisters();
     }
 
     private RoomRepairs getRepairs(Room room) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +42,7 @@ class CheckerAgreementTest {
 
     @Test
     void agreesOnRegisters(@TempDir Path directory) throws IOException, InterruptedException {
-        assertAgreement(directory, RandomGraphExport::exportRegisterHistory);
+        assertAgreement(directory, seed -> RandomGraphExport.exportRegisterHistory(RoomVersion.WEFT_2, seed));
     }
 
     private static void assertAgreement(Path directory, IntFunction<ObjectNode> exporter)

@@ -12,14 +12,17 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Prints a {@link RandomHistory} of a ranked room for each seed from the first argument to below the second, one JSON line
  * each, for a comparison with the checker. An event names other events by their positions in {@code events}.
- * With the third argument {@code registers}, it prints a {@link RegisterHistory} instead.
+ * With a third argument such as {@code WEFT_3}, it prints a {@link RegisterHistory} of that version instead.
  */
 public final class RandomGraphExport {
     private RandomGraphExport() {}
 
     public static void main(String[] arguments) {
         for (int seed = Integer.parseInt(arguments[0]); seed < Integer.parseInt(arguments[1]); seed++) {
-            System.out.println(arguments.length > 2 ? exportRegisterHistory(seed) : exportGraph(seed));
+            System.out.println(
+                    arguments.length > 2
+                            ? exportRegisterHistory(RoomVersion.valueOf(arguments[2]), seed)
+                            : exportGraph(seed));
         }
     }
 
@@ -68,8 +71,8 @@ public final class RandomGraphExport {
     }
 
     /** The last event follows all others, so that the whole history is resolved. */
-    static ObjectNode exportRegisterHistory(int seed) {
-        RegisterHistory history = RegisterHistory.createMixedHistory(seed, 120);
+    static ObjectNode exportRegisterHistory(RoomVersion version, int seed) {
+        RegisterHistory history = RegisterHistory.createMixedHistory(version, seed, 120);
         history.appendAfterAll(RegisterChange.setTopic(RegisterChange.CREATOR));
         return exportStateGraph(
                 seed,
@@ -96,7 +99,7 @@ public final class RandomGraphExport {
                     .filter(other -> stateGraph.includesEvent(event.getFrontierBefore(), stateGraph.getEvent(other)))
                     .forEach(line.putArray("cited")::add);
             before.eventIndexes.toList().intStream().forEach(line.putArray("state_before")::add);
-            if (stateGraph.getRoomVersion() == RoomVersion.WEFT_2) {
+            if (stateGraph.getRoomVersion().hasRegisters()) {
                 line.set("levels_before", RegisterHistory.createLevelsDocument(before));
             } else {
                 before.marks.canceled().toList().intStream().forEach(line.putArray("canceled_before")::add);

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.RegisterChange.Kind;
 import org.dunmore.weft.core.state.RegisterHistory.Node;
@@ -37,9 +38,13 @@ final class ReferenceRegisters {
     private static final Comparator<Operation> ORDER = Comparator.<Operation>comparingInt(operation -> operation.depth)
             .thenComparing(operation -> operation.node.event().id());
 
+    private final boolean hasCorrections;
     private final List<Operation> operations;
     private final Map<Operation, Status> statuses = new HashMap<>();
     private final Map<String, Operation> winners = new HashMap<>();
+
+    /** The operation whose final check is running, or null. */
+    private Operation finalReader;
 
     private enum Status {
         VALID,
@@ -56,13 +61,16 @@ final class ReferenceRegisters {
         OLD_VALUE
     }
 
+    /** An entry that is read by its default. {@code write} is null if the entry has no base. */
+    private record Absence(String entry, Operation write) {}
+
     /** {@code claimant} is null unless the item is its claim on the join {@code operation}. */
     private record Item(Operation operation, long level, boolean isConfirmation, Operation claimant) {
         Item(Operation operation, long level, boolean isConfirmation) {
             this(operation, level, isConfirmation, null);
         }
 
-        int getPhase() {
+        int getPhase(boolean hasCorrections) {
             if (claimant != null) {
                 return claimant.isLate ? 4 : 1;
             }
@@ -72,7 +80,7 @@ final class ReferenceRegisters {
             if (operation.kind == Kind.LEVEL && operation.target.equals(operation.sender)) {
                 return 2;
             }
-            if (operation.kind == Kind.LEVEL && !operation.isNull() && operation.value == level) {
+            if (operation.kind == Kind.LEVEL && (hasCorrections || !operation.isNull()) && operation.value == level) {
                 return 0;
             }
             return operation.kind == Kind.JOIN ? 1 : 3;
@@ -114,7 +122,9 @@ final class ReferenceRegisters {
                     if (kind == Kind.THRESHOLD) {
                         yield target.contains("/") ? -INFINITE : getDefault(target);
                     }
-                    yield kind == Kind.LEVEL && target.startsWith("@") && defaultWrite != null ? defaultWrite.value : 0;
+                    long oldDefault = defaultWrite == null ? 0 : defaultWrite.value;
+                    long defaultLevel = before.hasCorrections ? node.findDefaultLevel(oldDefault) : oldDefault;
+                    yield kind == Kind.LEVEL && target.startsWith("@") ? defaultLevel : 0;
                 }
             };
             MEMBER_WRITES
@@ -143,6 +153,10 @@ final class ReferenceRegisters {
             return other.node.past().get(node.index());
         }
 
+        boolean isAtOrBefore(Operation other) {
+            return other != null && (node.index() == other.node.index() || isAncestorOf(other));
+        }
+
         Operation findInLineage(String register, Predicate<Operation> condition) {
             return Stream.iterate(cited.get(register), Objects::nonNull, write -> write.cited.get(register))
                     .filter(condition)
@@ -151,11 +165,12 @@ final class ReferenceRegisters {
         }
     }
 
-    private ReferenceRegisters(List<Operation> operations) {
+    private ReferenceRegisters(RoomVersion version, List<Operation> operations) {
+        hasCorrections = version == RoomVersion.WEFT_3;
         this.operations = operations;
         PriorityQueue<Item> queue = new PriorityQueue<>(Comparator.comparingLong(Item::level)
                 .reversed()
-                .thenComparingInt(Item::getPhase)
+                .thenComparingInt(item -> item.getPhase(hasCorrections))
                 .thenComparing(Item::operation, ORDER));
         for (Operation operation : operations) {
             queue.add(new Item(operation, operation.initialLevel, false));
@@ -197,13 +212,15 @@ final class ReferenceRegisters {
     }
 
     /** Returns the resolution before each of {@code nodes}, and then that of all. */
-    static List<ReferenceRegisters> resolveHistory(List<Node> nodes, Set<String> creators) {
+    static List<ReferenceRegisters> resolveHistory(RoomVersion version, List<Node> nodes, Set<String> creators) {
         List<Operation> all = new ArrayList<>();
         List<ReferenceRegisters> resolutions = new ArrayList<>();
         for (Node node : nodes) {
-            ReferenceRegisters before = new ReferenceRegisters(all.stream()
-                    .filter(other -> node.past().get(other.node.index()))
-                    .toList());
+            ReferenceRegisters before = new ReferenceRegisters(
+                    version,
+                    all.stream()
+                            .filter(other -> node.past().get(other.node.index()))
+                            .toList());
             resolutions.add(before);
             RegisterChange first = node.changes().getFirst();
             if (first.isEntry()) {
@@ -215,7 +232,7 @@ final class ReferenceRegisters {
             }
             node.changes().forEach(change -> all.add(new Operation(node, change, before, creators)));
         }
-        resolutions.add(new ReferenceRegisters(all));
+        resolutions.add(new ReferenceRegisters(version, all));
         return resolutions;
     }
 
@@ -278,26 +295,34 @@ final class ReferenceRegisters {
             }
             return;
         }
+        finalReader = operation;
+        status = status == Status.CANCELED ? status : checkOperation(operation, level);
         if (status == Status.VALID
+                && !hasCorrections
                 && (operation.change.isRemoval() || operation.kind == Kind.LEVEL)
                 && !operation.target.equals(operation.sender)
                 && !permitsTarget(operation, item.level, readFinalTargetLevel(operation))) {
             status = Status.CANCELED;
         }
+        finalReader = null;
         statuses.put(operation, status);
         Operation join = operation.cited.get("presence" + operation.target);
         if (status == Status.VALID
                 && operation.kind == Kind.LEVEL
                 && !operation.isNull()
                 && hasKind(join, Kind.JOIN)
-                && (operation.value < item.level || item.getPhase() == 0)) {
+                && (operation.value < item.level || item.getPhase(hasCorrections) == 0)) {
             queue.add(new Item(join, operation.value, true));
         }
     }
 
     private Status checkOperation(Operation reader, long maxLevel) {
+        return checkOperation(reader, maxLevel, this::isStanding);
+    }
+
+    private Status checkOperation(Operation reader, long maxLevel, Predicate<Operation> acceptsJoin) {
         if (reader.senderJoin != null
-                && (!isStanding(reader.senderJoin)
+                && (!acceptsJoin.test(reader.senderJoin)
                         || streamRivals(reader, "presence" + reader.sender, reader.senderJoin)
                                 .anyMatch(rival -> rival.change.isRemoval()))) {
             return Status.CANCELED;
@@ -331,7 +356,7 @@ final class ReferenceRegisters {
         if (permitsTarget(reader, level, readValue(reader, reader.target, Purpose.TARGET))) {
             return Status.VALID;
         }
-        Operation base = reader.findInLineage(reader.target, write -> isValid(write) || !statuses.containsKey(write));
+        Operation base = findBase(reader, reader.target, Purpose.TARGET);
         boolean isContested =
                 isValid(base) && !streamRivals(reader, reader.target, base).allMatch(base::isAncestorOf);
         return exceeds.test(USERS_DEFAULT) && !isContested ? Status.OVERRIDDEN : Status.CANCELED;
@@ -404,25 +429,44 @@ final class ReferenceRegisters {
             Operation reader, String register, Predicate<Operation> isPermissive, Predicate<Operation> excludes) {
         Operation base = reader.findInLineage(
                 register, write -> isValid(write) || (isPermissive.test(write) && isStanding(write)));
-        return isPermissive.test(base) && streamRivals(reader, register, base).noneMatch(excludes);
+        if (isPermissive.test(base) && streamRivals(reader, register, base).noneMatch(excludes)) {
+            return true;
+        }
+        Kind grantKind = register.startsWith("ban")
+                ? Kind.UNBAN
+                : register.startsWith("invitation") ? Kind.INVITE : Kind.JOIN_RULE;
+        List<Operation> grants = streamWrites(register)
+                .filter(write -> hasCorrections && write.kind == grantKind && write.isAncestorOf(reader))
+                .toList();
+        return grants.stream()
+                .anyMatch(grant -> isPermissive.test(grant)
+                        && grants.stream().noneMatch(grant::isAncestorOf)
+                        && streamRivals(reader, register, null)
+                                .noneMatch(rival -> excludes.test(rival)
+                                        ? !rival.isAncestorOf(grant)
+                                        : rival.kind == Kind.LEAVE
+                                                && grant.isAncestorOf(rival)
+                                                && rival.isAncestorOf(reader))
+                        && isStanding(grant));
     }
 
     private long readValue(Operation reader, String entry, Purpose purpose) {
-        LongStream reading = streamReading(reader, entry, purpose);
-        if (purpose == Purpose.SENDER || purpose == Purpose.QUEUE) {
+        LongStream reading = streamReading(reader, entry, purpose, null);
+        if (isSender(purpose)) {
             return reader.initialLevel == INFINITE ? INFINITE : reading.min().orElse(INFINITE);
         }
         return reading.max().orElse(-INFINITE);
     }
 
-    private LongStream streamReading(Operation reader, String entry, Purpose purpose) {
-        boolean isTarget = purpose == Purpose.TARGET || purpose == Purpose.INHERITED;
+    private LongStream streamReading(Operation reader, String entry, Purpose purpose, Absence absence) {
+        boolean isTarget = isTarget(purpose);
         boolean omitsOwnWrites = isTarget || (reader.kind == Kind.LEVEL && reader.target.equals(reader.sender));
-        boolean acceptsOverridden = purpose == Purpose.SENDER || purpose == Purpose.QUEUE;
-        Operation base = reader.findInLineage(
-                entry,
-                write -> statuses.get(write) != Status.CANCELED
-                        && (acceptsOverridden || statuses.get(write) != Status.OVERRIDDEN));
+        Operation base = findBase(reader, entry, purpose);
+        boolean readsAllAncestors = hasCorrections
+                && !isTarget
+                && absence != null
+                && absence.write != null
+                && absence.write.node.isConcurrentWith(reader.node);
         Stream<Operation> overridden = operations.stream()
                 .filter(write -> isTarget
                         && statuses.get(write) == Status.OVERRIDDEN
@@ -431,38 +475,103 @@ final class ReferenceRegisters {
         LongStream reading = Stream.concat(
                         Stream.of(base)
                                 .filter(_ -> base == null || purpose == Purpose.QUEUE || statuses.containsKey(base)),
-                        Stream.concat(streamRivals(reader, entry, base), overridden)
-                                .filter(rival -> !omitsOwnWrites || !rival.sender.equals(entry)))
-                .flatMapToLong(write -> {
-                    if (write != null && !write.isNull()) {
-                        return LongStream.of(write.value);
-                    } else if (entry.startsWith("@")) {
-                        return streamReading(reader, USERS_DEFAULT, purpose);
-                    } else if (entry.contains("/")) {
-                        return purpose == Purpose.REQUIRED
-                                ? streamReading(reader, "state_default", purpose)
-                                : LongStream.empty();
-                    }
-                    return LongStream.of(getDefault(entry));
-                });
+                        Stream.concat(streamRivals(reader, entry, readsAllAncestors ? null : base), overridden)
+                                .filter(rival -> !omitsOwnWrites
+                                        || !rival.sender.equals(entry)
+                                        || (hasCorrections && rival.isAncestorOf(reader)))
+                                .filter(rival -> !isTarget || !losesToBase(rival, base)))
+                .flatMapToLong(write -> streamValues(reader, entry, write, purpose, absence));
         boolean inherits = purpose == Purpose.INHERITED
                 && base != null
                 && !statuses.containsKey(base)
                 && !base.sender.equals(entry);
-        return inherits ? LongStream.concat(reading, streamReading(base, entry, purpose)) : reading;
+        return inherits ? LongStream.concat(reading, streamReading(base, entry, purpose, absence)) : reading;
+    }
+
+    /** Returns what {@code write}, which is null for a missing base, adds to a reading of {@code entry}. */
+    private LongStream streamValues(Operation reader, String entry, Operation write, Purpose purpose, Absence absence) {
+        if (hasCorrections && isOmitted(reader, entry, write, purpose, absence)) {
+            return LongStream.empty();
+        } else if (write != null && !write.isNull()) {
+            return LongStream.of(write.value);
+        } else if (entry.startsWith("@")) {
+            return streamReading(reader, USERS_DEFAULT, purpose, new Absence(entry, write));
+        } else if (entry.contains("/")) {
+            return purpose == Purpose.REQUIRED
+                    ? streamReading(reader, "state_default", purpose, new Absence(entry, write))
+                    : LongStream.empty();
+        }
+        return LongStream.of(getDefault(entry));
+    }
+
+    private boolean isOmitted(Operation reader, String entry, Operation write, Purpose purpose, Absence absence) {
+        Predicate<Operation> counts =
+                other -> isValid(other) || (!statuses.containsKey(other) && !reader.equals(finalReader));
+        boolean isReplaced = streamSuccessors(entry, write)
+                .anyMatch(other ->
+                        other.isAncestorOf(reader) && (isSender(purpose) ? counts.test(other) : isStanding(other)));
+        Predicate<Operation> keepsEntry = other -> counts.test(other)
+                || statuses.get(other) == Status.OVERRIDDEN
+                || (!isSender(purpose) && isStanding(other));
+        return isReplaced
+                || (absence != null
+                        && (streamSuccessors(absence.entry, absence.write)
+                                        .anyMatch(other -> other.isAtOrBefore(write) && keepsEntry.test(other))
+                                || streamSuccessors(entry, write)
+                                        .anyMatch(other -> other.isAtOrBefore(absence.write) && counts.test(other))));
+    }
+
+    private boolean losesToBase(Operation rival, Operation base) {
+        return hasCorrections
+                && base != null
+                && base.node.isConcurrentWith(rival.node)
+                && (!statuses.containsKey(base)
+                        || (base.value < rival.value
+                                && (!base.sender.equals(base.target) || base.initialLevel >= rival.value)));
+    }
+
+    private static boolean isTarget(Purpose purpose) {
+        return purpose == Purpose.TARGET || purpose == Purpose.INHERITED;
+    }
+
+    private static boolean isSender(Purpose purpose) {
+        return purpose == Purpose.SENDER || purpose == Purpose.QUEUE;
+    }
+
+    private Operation findBase(Operation reader, String entry, Purpose purpose) {
+        return reader.findInLineage(
+                entry,
+                write -> statuses.get(write) != Status.CANCELED
+                        && (isSender(purpose)
+                                || (hasCorrections ? isStanding(write) : statuses.get(write) != Status.OVERRIDDEN)));
+    }
+
+    private Stream<Operation> streamSuccessors(String register, Operation write) {
+        return streamWrites(register).filter(other -> write == null || write.isAncestorOf(other));
+    }
+
+    private Stream<Operation> streamWrites(String register) {
+        return operations.stream().filter(write -> write.writes.containsKey(register));
     }
 
     private Stream<Operation> streamRivals(Operation reader, String register, Operation base) {
-        return operations.stream()
-                .filter(write -> write.writes.containsKey(register) && isValid(write))
+        return streamWrites(register)
+                .filter(this::isValid)
                 .filter(write -> write.node.isConcurrentWith(reader.node)
                         || (write.isAncestorOf(reader) && (base == null || base.isAncestorOf(write))));
     }
 
     private boolean isStanding(Operation operation) {
-        return statuses.containsKey(operation)
-                ? isValid(operation)
-                : checkOperation(operation, operation.initialLevel) == Status.VALID;
+        if (statuses.containsKey(operation)) {
+            return isValid(operation);
+        }
+        Operation outerReader = finalReader;
+        finalReader = null;
+        Status status = hasCorrections && operation.change.isEntry()
+                ? checkOperation(operation, operation.initialLevel, join -> statuses.get(join) != Status.CANCELED)
+                : checkOperation(operation, operation.initialLevel);
+        finalReader = outerReader;
+        return status == Status.VALID;
     }
 
     private boolean isValid(Operation operation) {

@@ -18,20 +18,21 @@ import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 
-/** Large honest and hostile histories of {@code RoomVersion.WEFT_2}. The arguments are the number of events and the workloads. */
+/** Large honest and hostile histories of a version with registers. The arguments are the number of events and the workloads. */
 final class RegisterBenchmark {
     private static final int MODERATOR_COUNT = 16;
     private static final int PACK_LENGTH = 1500;
     private static final int SLICE_MICROSECONDS = 2000;
     private static final int[] LEVELS = {0, 50, 50, 60, 60, 70, 70, 80};
 
-    final TestRoom room = createRoom();
+    final TestRoom room;
 
     /** The work and the time of the measured part. */
     long workCount;
 
     long maxSliceWorkCount;
 
+    private final RoomVersion version;
     private final SplittableRandom random = new SplittableRandom(1);
     private long elapsedNanos;
     private long maxSliceNanos;
@@ -51,7 +52,9 @@ final class RegisterBenchmark {
         INVITE_CHAIN
     }
 
-    RegisterBenchmark(Workload workload, int eventCount) {
+    RegisterBenchmark(RoomVersion version, Workload workload, int eventCount) {
+        this.version = version;
+        room = createRoom();
         Runnable measuredPart = switch (workload) {
             case GAP -> prepareGap(eventCount);
             case LIVE, RESTART -> {
@@ -73,7 +76,10 @@ final class RegisterBenchmark {
 
     public static void main(String[] arguments) {
         for (String name : List.of(arguments).subList(1, arguments.length)) {
-            RegisterBenchmark result = new RegisterBenchmark(Workload.valueOf(name), Integer.parseInt(arguments[0]));
+            RegisterBenchmark result = new RegisterBenchmark(
+                    RoomVersion.valueOf(System.getProperty("weft.room.version", "WEFT_3")),
+                    Workload.valueOf(name),
+                    Integer.parseInt(arguments[0]));
             System.out.printf(
                     "%s: %d ms of CPU (%d counted), longest slice %d ms (%d counted)%n",
                     name,
@@ -84,9 +90,9 @@ final class RegisterBenchmark {
         }
     }
 
-    private static TestRoom createRoom() {
+    private TestRoom createRoom() {
         TestRoom room = TestRoom.createPublicRoom(
-                RoomVersion.WEFT_2,
+                version,
                 Event.CURRENT_FORMAT,
                 IntStream.range(0, 2 * MODERATOR_COUNT)
                         .mapToObj(RegisterBenchmark::getUserId)

@@ -12,14 +12,22 @@ import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RegisterCostTest {
     /** The larger history has four times as many events. */
     @ParameterizedTest
-    @CsvSource({"GAP, 6", "INVITE_CHAIN, 6", "LIVE, 1.5"})
-    void workGrowsOnlyWithTheAffectedOperations(Workload workload, double maxGrowth) {
-        RegisterBenchmark small = new RegisterBenchmark(workload, 5000);
-        RegisterBenchmark large = new RegisterBenchmark(workload, 20_000);
+    @CsvSource({
+        "WEFT_2, GAP, 6",
+        "WEFT_2, INVITE_CHAIN, 6",
+        "WEFT_2, LIVE, 1.5",
+        "WEFT_3, GAP, 6",
+        "WEFT_3, INVITE_CHAIN, 6",
+        "WEFT_3, LIVE, 1.5"
+    })
+    void workGrowsOnlyWithTheAffectedOperations(RoomVersion version, Workload workload, double maxGrowth) {
+        RegisterBenchmark small = new RegisterBenchmark(version, workload, 5000);
+        RegisterBenchmark large = new RegisterBenchmark(version, workload, 20_000);
 
         assertThat((double) large.workCount).isLessThan(maxGrowth * small.workCount);
         assertThat(large.maxSliceWorkCount).isLessThan(10_000);
@@ -44,9 +52,10 @@ class RegisterCostTest {
         assertThat(room.graph.getWorkCount() - workCount).isLessThan(100);
     }
 
-    @Test
-    void restartLoadsTheResolutionOfAHealAndContinuesFromIt() {
-        TestRoom room = new RegisterBenchmark(Workload.GAP, 20_000).room;
+    @ParameterizedTest
+    @EnumSource(names = {"WEFT_2", "WEFT_3"})
+    void restartLoadsTheResolutionOfAHealAndContinuesFromIt(RoomVersion version) {
+        TestRoom room = new RegisterBenchmark(version, Workload.GAP, 20_000).room;
         int healed = room.frontier;
         room.frontier = FrontierTable.getSingleton(9500);
         room.mergeBranches(healed, room.setMembership(TestRoom.CREATOR, "@user1:home", "ban"));
@@ -54,6 +63,8 @@ class RegisterCostTest {
         room.commitAndReload();
         byte[] digest = room.getState().computeDigest();
         long loadWorkCount = room.graph.getWorkCount();
+        // A commit after the deletion could save the resolution again.
+        room.graph.commit();
         room.store
                 .listKeys(
                         Table.REGISTER_RESOLUTIONS.createKey(1),

@@ -67,6 +67,9 @@ final class RegisterHistory {
     /** Whether random changes include knocks, all join rules, server seals, thresholds of types and removed entries. */
     boolean hasRareChanges;
 
+    /** Whether most random changes concern the defaults, or the entries of two users and one type. */
+    boolean hasDenseLevels;
+
     /** The frontier of all events. */
     int frontier = StateGraph.EMPTY_FRONTIER;
 
@@ -74,6 +77,15 @@ final class RegisterHistory {
     record Node(int index, Event event, List<RegisterChange> changes, BitSet past) {
         boolean isConcurrentWith(Node other) {
             return index != other.index && !past.get(other.index) && !other.past.get(index);
+        }
+
+        /** Returns the default level after the event, if {@code oldLevel} is that before it. */
+        long findDefaultLevel(long oldLevel) {
+            return changes.stream()
+                    .filter(change -> change.target().equals(USERS_DEFAULT))
+                    .mapToLong(change -> change.value() instanceof Integer level ? level : 0)
+                    .findFirst()
+                    .orElse(oldLevel);
         }
     }
 
@@ -98,11 +110,11 @@ final class RegisterHistory {
     }
 
     /** Returns a random history in which any kind of change can occur. */
-    static RegisterHistory createMixedHistory(int seed, int stepCount) {
-        RegisterHistory history = seed % 5 == 1
-                ? new RegisterHistory(RoomVersion.WEFT_2, seed, PEER)
-                : new RegisterHistory(RoomVersion.WEFT_2, seed);
+    static RegisterHistory createMixedHistory(RoomVersion version, int seed, int stepCount) {
+        RegisterHistory history =
+                seed % 5 == 1 ? new RegisterHistory(version, seed, PEER) : new RegisterHistory(version, seed);
         history.hasRareChanges = seed % 3 > 0;
+        history.hasDenseLevels = version == RoomVersion.WEFT_3 && seed % 7 < 3;
         history.appendRandomSplit(stepCount, seed % 4 < 3);
         return history;
     }
@@ -143,23 +155,29 @@ final class RegisterHistory {
         return end;
     }
 
-    /** Appends one event, and returns the frontier after it, or REJECTED if it is not authorized or a change has no effect. */
-    int tryAppend(int before, List<RegisterChange> changes) {
+    /** Returns null if the event is not authorized after the frontier {@code before}, or a change has no effect. */
+    Event createEvent(int before, List<RegisterChange> changes) {
         RoomState state = graph.getState(before);
         ObjectNode levels = changes.getFirst().isEntry() ? getLevelsDocument(state) : null;
-        ObjectNode content = version == RoomVersion.WEFT_2 ? Json.MAPPER.createObjectNode() : levels;
+        ObjectNode content = version.hasRegisters() ? Json.MAPPER.createObjectNode() : levels;
         EventBody body = null;
         for (RegisterChange change : changes) {
             if (!change.matchesState(state)
                     || (change.isEntry()
                             && String.valueOf(change.getSection(levels).get(change.getEntryName()))
                                     .equals(String.valueOf(change.value())))) {
-                return REJECTED;
+                return null;
             }
             body = change.createBody(content);
         }
         Event event = TestEvents.createEvent(random.nextLong(), nodes.isEmpty(), nodes.size(), body);
-        if (graph.findViolation(before, event) != null) {
+        return graph.findViolation(before, event) == null ? event : null;
+    }
+
+    /** Appends one event, and returns the frontier after it, or REJECTED if {@link #createEvent} returns null. */
+    int tryAppend(int before, List<RegisterChange> changes) {
+        Event event = createEvent(before, changes);
+        if (event == null) {
             return REJECTED;
         }
         BitSet past = new BitSet();
@@ -173,6 +191,20 @@ final class RegisterHistory {
         nodes.add(new Node(nodes.size(), event, changes, past));
         frontier = mergeFrontiers(frontier, after);
         return after;
+    }
+
+    /** Returns each set of events that has all of {@code required}, some of {@code optional}, and the ancestors of those. */
+    List<BitSet> listClosedSets(BitSet required, BitSet optional) {
+        List<BitSet> sets = new ArrayList<>(List.of(required));
+        optional.stream().forEach(index -> {
+            for (BitSet set : List.copyOf(sets)) {
+                if (nodes.get(index).past.stream().allMatch(set::get)) {
+                    sets.add((BitSet) set.clone());
+                    sets.getLast().set(index);
+                }
+            }
+        });
+        return sets;
     }
 
     /** Runs {@code action}, and then removes the events that it appended. */
@@ -227,6 +259,9 @@ final class RegisterHistory {
         if (isRare) {
             return drawRareChanges(sender, target);
         }
+        if (hasDenseLevels && random.nextInt(4) > 0) {
+            return drawDenseChanges(sender);
+        }
         boolean isBanned = state.getMembership(target) == Membership.BAN;
         return List.of(
                 switch (random.nextInt(20)) {
@@ -255,13 +290,33 @@ final class RegisterHistory {
         };
     }
 
+    private List<RegisterChange> drawDenseChanges(String sender) {
+        String target = drawElement(List.of(MODERATOR, MEMBER));
+        List<String> entries = random.nextInt(5) == 0
+                ? List.of("state_default", "events/m.room.topic")
+                : List.of(USERS_DEFAULT, target);
+        List<RegisterChange> changes = entries.stream()
+                .map(entry -> setLevel(sender, entry, random.nextInt(5) == 0 ? null : drawElement(LEVELS)))
+                .toList();
+        return switch (random.nextInt(6)) {
+            case 0 -> List.of(kickUser(sender, target));
+            case 1 ->
+                List.of(
+                        random.nextBoolean()
+                                ? setTopic(sender)
+                                : setSeal(sender, drawElement(List.of("server:e", "user:" + target)), true));
+            case 2, 3 -> changes;
+            default -> List.of(drawElement(changes));
+        };
+    }
+
     private <T> T drawElement(List<T> elements) {
         return elements.get(random.nextInt(elements.size()));
     }
 
     private ObjectNode getLevelsDocument(RoomState state) {
         StateEvent levelsEvent = state.get(EventTypes.POWER_LEVELS, "");
-        if (version != RoomVersion.WEFT_2 && levelsEvent != null) {
+        if (!version.hasRegisters() && levelsEvent != null) {
             return Json.parseObject(nodes.get(levelsEvent.index).event.body().content());
         }
         return createLevelsDocument(state);
@@ -278,11 +333,15 @@ final class RegisterHistory {
         return levels;
     }
 
-    /** Lists each event with its parents, and marks the canceled ones. */
     @Override
     public String toString() {
+        return describeEvents(0);
+    }
+
+    /** Lists each event from {@code firstIndex} on with its parents, and marks the canceled ones. */
+    String describeEvents(int firstIndex) {
         StringBuilder text = new StringBuilder();
-        for (Node node : nodes) {
+        for (Node node : nodes.subList(firstIndex, nodes.size())) {
             BitSet parents = (BitSet) node.past.clone();
             node.past.stream().forEach(index -> parents.andNot(nodes.get(index).past));
             text.append("%n%d after %s: %s%s"

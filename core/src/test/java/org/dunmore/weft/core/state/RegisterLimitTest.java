@@ -19,12 +19,13 @@ import static org.dunmore.weft.core.state.RegisterChange.unbanUser;
 
 import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Test;
 
 /** Graphs that stand for two histories with opposite expected results (journal/registers.md), and the remedies. */
 class RegisterLimitTest extends RegisterRoomFixture {
-    RegisterLimitTest(int seed) {
-        super(seed);
+    RegisterLimitTest(RoomVersion version, int seed) {
+        super(version, seed);
     }
 
     /** The alternative lets ADMIN demote an equal with a backdated self-demotion and an accomplice's ban. */

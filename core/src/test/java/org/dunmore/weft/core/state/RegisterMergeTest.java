@@ -37,8 +37,8 @@ class RegisterMergeTest extends RegisterRoomFixture {
     private static final String NEWCOMER = "@newcomer:n";
     private static final String GUEST = "@guest:o";
 
-    RegisterMergeTest(int seed) {
-        super(seed);
+    RegisterMergeTest(RoomVersion version, int seed) {
+        super(version, seed);
     }
 
     @Test
@@ -370,7 +370,7 @@ class RegisterMergeTest extends RegisterRoomFixture {
 
     @Test
     void stricterChangeOfTwoCreatorsWins() {
-        RegisterHistory shared = new RegisterHistory(RoomVersion.WEFT_2, room.random.nextLong(), PEER);
+        RegisterHistory shared = new RegisterHistory(room.version, room.random.nextLong(), PEER);
         int start = shared.admitUsers("public", _ -> true);
         shared.appendChain(start, setLevel(CREATOR, ADMIN, 9000), setLevel(CREATOR, DEPUTY, 0));
         shared.appendChain(start, setLevel(PEER, ADMIN, 50), setLevel(PEER, DEPUTY, 150));

@@ -72,7 +72,7 @@ final class RegisterProperties {
     /** Prints the number of violating histories among the seeds below the first argument, or examples of the named property. */
     public static void main(String[] arguments) {
         for (boolean hasForks : new boolean[] {false, true}) {
-            for (RoomVersion version : List.of(RoomVersion.WEFT_1, RoomVersion.WEFT_2)) {
+            for (RoomVersion version : List.of(RoomVersion.WEFT_1, RoomVersion.WEFT_2, RoomVersion.WEFT_3)) {
                 Map<Property, List<String>> examples =
                         collectViolations(version, Integer.parseInt(arguments[0]), hasForks);
                 System.out.printf(
@@ -83,7 +83,7 @@ final class RegisterProperties {
                                 .map(entry ->
                                         entry.getKey() + " " + entry.getValue().size())
                                 .toList());
-                if (version == RoomVersion.WEFT_2) {
+                if (version == RoomVersion.WEFT_3) {
                     Stream.of(arguments)
                             .skip(1)
                             .flatMap(name -> examples.getOrDefault(Property.valueOf(name), List.of()).stream())
@@ -131,12 +131,30 @@ final class RegisterProperties {
         } else if (change.kind() != Kind.LEAVE) {
             boolean isSupported = ancestors.permitsChange(change);
             recordViolation(!isSupported, change.kind() == Kind.JOIN ? Property.JOIN_SUPPORT : Property.SUPPORT, node);
-            boolean isDemoted = concurrent.stream()
+            boolean isDemoted = valid.stream()
+                    .filter(other ->
+                            node.isConcurrentWith(other) && !isExemptFromDefault(change.sender(), other, valid))
+                    .map(other -> other.changes().getFirst())
                     .anyMatch(other -> other.isEntry()
                             && !other.sender().equals(change.sender())
                             && !ancestors.applyChange(other).permitsSender(change));
-            recordViolation(isRemoved || (isSupported && isDemoted), Property.REVOCATION, node);
+            // In WEFT_3 a promotion that loses can confirm a join without canceling the removal, which wins the
+            // membership.
+            boolean isReplacedJoin = history.version == RoomVersion.WEFT_3
+                    && change.kind() == Kind.JOIN
+                    && !history.getState().eventIndexes.contains(node.index());
+            recordViolation((isRemoved && !isReplacedJoin) || (isSupported && isDemoted), Property.REVOCATION, node);
         }
+    }
+
+    /** Returns whether {@code node} changes the default after {@code user} got an entry. In WEFT_2 that still revokes. */
+    private boolean isExemptFromDefault(String user, Node node, List<Node> valid) {
+        return history.version == RoomVersion.WEFT_3
+                && node.changes().getFirst().target().equals(RegisterChange.USERS_DEFAULT)
+                && valid.stream()
+                        .filter(other -> node.past().get(other.index()))
+                        .flatMap(other -> other.changes().stream())
+                        .anyMatch(change -> change.isEntry() && change.target().equals(user));
     }
 
     private void checkLoss(Node node, RegisterValues healed) {

@@ -8,6 +8,8 @@ import java.util.Set;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.state.RegisterProperties.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** journal/registers.md has the counts of a longer run, and the causes of the remaining violations. */
 class RegisterPropertyTest {
@@ -24,19 +26,22 @@ class RegisterPropertyTest {
         Map<Property, List<String>> ranked =
                 RegisterProperties.collectViolations(RoomVersion.WEFT_1, COMPARISON_SEED_COUNT, false);
 
-        Map<Property, List<String>> registers =
-                RegisterProperties.collectViolations(RoomVersion.WEFT_2, COMPARISON_SEED_COUNT, false);
+        for (RoomVersion version : List.of(RoomVersion.WEFT_2, RoomVersion.WEFT_3)) {
+            Map<Property, List<String>> registers =
+                    RegisterProperties.collectViolations(version, COMPARISON_SEED_COUNT, false);
 
-        assertThat(registers.get(Property.REVOCATION)).isNull();
-        registers.forEach((property, examples) -> assertThat(examples.size())
-                .as("%s", property)
-                .isLessThan(ranked.getOrDefault(property, List.of()).size()
-                        / (SHARED_VIOLATIONS.contains(property) ? 1 : 2)));
+            assertThat(registers.get(Property.REVOCATION)).isNull();
+            registers.forEach((property, examples) -> assertThat(examples.size())
+                    .as("%s in %s", property, version)
+                    .isLessThan(ranked.getOrDefault(property, List.of()).size()
+                            / (SHARED_VIOLATIONS.contains(property) ? 1 : 2)));
+        }
     }
 
-    @Test
-    void forksChangeNothingAfterABanByTheCreatorOrOfAUserWithoutASelfDemotion() {
-        assertThat(RegisterProperties.collectViolations(RoomVersion.WEFT_2, SEED_COUNT, true)
+    @ParameterizedTest
+    @EnumSource(names = {"WEFT_2", "WEFT_3"})
+    void forksChangeNothingAfterABanByTheCreatorOrOfAUserWithoutASelfDemotion(RoomVersion version) {
+        assertThat(RegisterProperties.collectViolations(version, SEED_COUNT, true)
                         .keySet())
                 .doesNotContain(Property.CREATOR_BAN, Property.BAN_WITHOUT_SELF_DEMOTION);
     }

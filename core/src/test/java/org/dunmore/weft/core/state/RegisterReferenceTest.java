@@ -11,27 +11,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.state.RegisterHistory.Node;
 import org.dunmore.weft.core.store.MemoryStore;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares the incremental resolution with {@link ReferenceRegisters}. The property {@code weft.seeds} scales the run. */
 class RegisterReferenceTest {
     private static final int SEED_COUNT = Integer.getInteger("weft.seeds", 100);
 
-    @Test
-    void equalsTheReferenceInAnyOrderOfArrival() {
+    @ParameterizedTest
+    @EnumSource(names = {"WEFT_2", "WEFT_3"})
+    void equalsTheReferenceInAnyOrderOfArrival(RoomVersion version) {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            compareWithReference(seed, seed % 100 == 0 ? 500 : 100);
+            compareWithReference(version, seed, seed % 100 == 0 ? 500 : 100);
         }
     }
 
-    private static void compareWithReference(int seed, int stepCount) {
-        RegisterHistory history = RegisterHistory.createMixedHistory(seed, stepCount);
+    private static void compareWithReference(RoomVersion version, int seed, int stepCount) {
+        RegisterHistory history = RegisterHistory.createMixedHistory(version, seed, stepCount);
         boolean hasTwoCreators = history.getState().getPowerLevels().isCreator(PEER);
         List<ReferenceRegisters> expected = ReferenceRegisters.resolveHistory(
-                history.nodes, hasTwoCreators ? Set.of(CREATOR, PEER) : Set.of(CREATOR));
+                version, history.nodes, hasTwoCreators ? Set.of(CREATOR, PEER) : Set.of(CREATOR));
         assertState(history.graph, history.frontier, expected.getLast(), seed);
 
         // Another server gets the events in another order, some of them erased, with rollbacks and restarts.

@@ -19,12 +19,13 @@ import static org.dunmore.weft.core.state.RegisterChange.setLevel;
 import static org.dunmore.weft.core.state.RegisterChange.setTopic;
 
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Test;
 
 /** Merges in which an operation is decided before a write that it depends on, or depends on an overridden one. */
 class RegisterUndecidedWriteTest extends RegisterRoomFixture {
-    RegisterUndecidedWriteTest(int seed) {
-        super(seed);
+    RegisterUndecidedWriteTest(RoomVersion version, int seed) {
+        super(version, seed);
     }
 
     @Test
@@ -163,7 +164,9 @@ class RegisterUndecidedWriteTest extends RegisterRoomFixture {
         forkBase(setLevel(ADMIN, MEMBER, 90));
         forkBase(setLevel(PEER, MEMBER, 10), setLevel(DEPUTY, MEMBER, 50), banUser(MEMBER, BYSTANDER));
 
-        assertThat(room.getState().getPowerLevels().getUserLevel(MEMBER)).isEqualTo(10);
-        assertMembership(BYSTANDER, Membership.JOIN);
+        // In WEFT_3 the level 90, which loses, does not override the promotion to 50.
+        boolean isOverridden = room.version == RoomVersion.WEFT_2;
+        assertThat(room.getState().getPowerLevels().getUserLevel(MEMBER)).isEqualTo(isOverridden ? 10 : 50);
+        assertMembership(BYSTANDER, isOverridden ? Membership.JOIN : Membership.BAN);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.RegisterChange.Kind;
 
 /**
@@ -74,6 +75,9 @@ record RegisterValues(Map<String, Long> values) {
         if (name.equals(CREATOR) || values.containsKey(name)) {
             return name.equals(CREATOR) ? Long.MAX_VALUE : values.get(name);
         }
+        if (name.startsWith("events/")) {
+            return getValue(name.endsWith(EventTypes.REDACTION) ? "events_default" : "state_default");
+        }
         if (THRESHOLDS.contains(name)) {
             return -ReferenceRegisters.getDefault(name);
         }
@@ -122,7 +126,7 @@ record RegisterValues(Map<String, Long> values) {
             case LEVEL -> reaches.test("state_default") && level >= (Integer) change.value();
             case THRESHOLD ->
                 reaches.test("state_default") && reaches.test(change.target()) && level >= (Integer) change.value();
-            case JOIN_RULE, SETTING -> reaches.test("state_default");
+            case JOIN_RULE, SETTING -> reaches.test("events/" + change.target());
         };
     }
 }

@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
@@ -320,7 +319,7 @@ final class RandomWorkload {
         if (room == null || current == null) {
             return user.sendMessage(roomId);
         }
-        ObjectNode content = room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2
+        ObjectNode content = room.getStateGraph().getRoomVersion().hasRegisters()
                 ? Json.MAPPER.createObjectNode()
                 : requireNonNull(Json.parseObject(
                         room.getEvent(current.getPosition()).getBody().content()));

@@ -52,7 +52,7 @@ class ServerConfigTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
                     data_dir = 'x'                          | data_dir: unknown setting
                     client.registation = 'open'             | client.registation: unknown setting
-                    client.default_room_version = '11'      | client.default_room_version: expected one of [12, org.dunmore.weft.1, org.dunmore.weft.2]
+                    client.default_room_version = '11'      | client.default_room_version: expected one of [12, org.dunmore.weft.1, org.dunmore.weft.2, org.dunmore.weft.3]
                     client.registration = 'yes'             | client.registration: expected one of [closed, token, open]
                     client.trusted_proxies = ['proxy.test'] | client.trusted_proxies: expected an IP address
                     client.rate_limit = 'false'             | client.rate_limit: expected true or false

@@ -3,17 +3,18 @@ package org.dunmore.weft.server.moderation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.fixture.TwoServerRoom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Carol bans Alice, while the creator concurrently changes levels without promoting Alice or demoting Carol. */
 class LevelReadingTest extends TwoServerRoom {
+    LevelReadingTest() {
+        super(RoomVersion.WEFT_3);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "the target's level is the maximum of all rivals, so the losing demotion counts as a promotion",
-            withExceptions = AssertionError.class)
     void secondDemotionOfItsTargetCancelsNoBan() {
         creator.setLevel(room, bob, 100);
         creator.setLevel(room, alice, 75);
@@ -25,9 +26,6 @@ class LevelReadingTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without an entry in the ban's past, users_default is read although an entry accompanies it",
-            withExceptions = AssertionError.class)
     void raisedDefaultCancelsNoBanOfAUserWhoKeepsTheirLevel() {
         creator.setLevel(room, carol, 50);
         healServers();

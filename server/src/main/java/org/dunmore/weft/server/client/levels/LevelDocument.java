@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
@@ -77,7 +76,7 @@ public record LevelDocument(Map<Entry, Long> levels) {
 
     /** Returns whether the room's power levels events list only what they change. */
     public static boolean storesDeltas(Room room) {
-        return room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2;
+        return room.getStateGraph().getRoomVersion().hasRegisters();
     }
 
     /** Replaces the entries of the delta {@code content} with all levels of {@code state}. */
