@@ -83,6 +83,7 @@ class ArchitectureTest {
                 Table.ERASURE_CODES,
                 Table.MAILBOX_PAYLOADS,
                 Table.OWN_DECLINES,
+                Table.REPLICATED_EXPIRIES,
                 Table.OWN_RECEIPTS,
                 Table.REPLACED_RECOVERY_KEYS,
                 Table.ROOM_CHUNKS,

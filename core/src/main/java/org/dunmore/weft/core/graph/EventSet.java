@@ -226,6 +226,14 @@ public final class EventSet {
         return getMaxSequence(branch.index) >= branch.getHeadSequence();
     }
 
+    /** Returns the highest sequence of {@code origin} in this set, or 0. */
+    public int findMaxSequence(Origin origin) {
+        return origin.getBranches().stream()
+                .mapToInt(branch -> getMaxSequence(branch.index))
+                .max()
+                .orElse(0);
+    }
+
     public int getMaxSequence(int branchIndex) {
         return branchIndex < maxSequences.length ? maxSequences[branchIndex] : 0;
     }

@@ -22,7 +22,7 @@ import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@code m.room.retention} had hidden in another log: that of a replaced store, or of a member when this server joined.
+ * What {@code m.room.retention} had hidden in another log: that of a replaced or lost store, or of a member when this server joined.
  * It names no position, so it holds for any order of import and for any part of the events.
  *
  * @param policyId the policy that was in force, or {@link EventId#ZERO} if its row is destroyed
@@ -45,16 +45,17 @@ public record SalvagedExpiry(
 
     /** An origin reuses sequences after a data loss, so only {@code timestamp} excludes the events of its new fork. */
     public record ChainEnd(int sequence, long timestamp) {
-        ChainEnd computeUnion(ChainEnd other) {
+        public ChainEnd computeUnion(ChainEnd other) {
             return new ChainEnd(Math.max(sequence, other.sequence), Math.max(timestamp, other.timestamp));
         }
     }
 
     public static @Nullable SalvagedExpiry findExpiry(KeyValueStore store, RoomId roomId) {
         byte[] value = store.get(createKey(roomId));
-        if (value == null) {
-            return null;
-        }
+        return value == null ? null : decodeExpiry(value);
+    }
+
+    public static SalvagedExpiry decodeExpiry(byte[] value) {
         ByteReader reader = new ByteReader(value);
         EventId policyId = EventId.read(reader);
         EventId lastExpiredId = EventId.read(reader);
@@ -84,6 +85,10 @@ public record SalvagedExpiry(
     }
 
     public void storeExpiry(KeyValueStore store, RoomId roomId) {
+        store.put(createKey(roomId), encodeExpiry());
+    }
+
+    public byte[] encodeExpiry() {
         ByteWriter value = new ByteWriter();
         policyId.write(value);
         lastExpiredId.write(value);
@@ -92,7 +97,7 @@ public record SalvagedExpiry(
             origin.write(value);
             value.writeVarint(end.sequence).writeLong(end.timestamp);
         });
-        store.put(createKey(roomId), value.writeList(forkIds, EventId::write).toByteArray());
+        return value.writeList(forkIds, EventId::write).toByteArray();
     }
 
     public static void deleteExpiry(KeyValueStore store, RoomId roomId) {

@@ -96,6 +96,7 @@ public enum Table {
     ERASURE_REQUEST_TIMERS(0xB9, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     PROOF_CURSORS(0xBA, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     CITATION_BACKFILL(0xBB, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
+    REPLICATED_EXPIRIES(0xBD, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.LISTENER),
     UNERASED_EDITS(0xBE, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     TOP_LEVEL_TIMERS(0xBF, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
 

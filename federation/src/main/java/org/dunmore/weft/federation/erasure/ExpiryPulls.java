@@ -12,12 +12,10 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedExpiry.ChainEnd;
-import org.dunmore.weft.core.view.ExpiredEvents;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.pull.PullTarget;
@@ -126,22 +124,14 @@ final class ExpiryPulls implements PullTopic {
         Room room = context.rooms().findRoom(requester.roomId());
         Map<ServerKey, Integer> sequences = new LinkedHashMap<>();
         if (room != null && enforcer.getLifetimeMillis(room) > 0) {
-            ExpiredEvents expired = views.apply(room).getExpiredEvents();
-            EventSet prefix = EventSet.computeLogPrefix(room, expired.prefixLength());
             EventSet past = computeCausalPast(room, tipIds);
-            Map<ServerKey, ChainEnd> chainEnds = expired.chains() == null
-                    ? Map.of()
-                    : expired.chains().getExpiry().chainEnds();
-            for (Origin origin : room.getChains().getOrigins()) {
-                ServerKey key = origin.getCertificate().key();
-                ChainEnd end = chainEnds.get(key);
-                int sequence = Math.min(
-                        findMaxSequence(past, origin),
-                        Math.max(findMaxSequence(prefix, origin), end == null ? 0 : end.sequence()));
+            views.apply(room).getExpiredEvents().computeChainEnds(room, 0).forEach((key, end) -> {
+                Origin origin = room.getChains().findOrigin(key);
+                int sequence = origin == null ? 0 : Math.min(past.findMaxSequence(origin), end.sequence());
                 if (sequence > 0 && sequences.size() < MAX_ORIGIN_COUNT) {
                     sequences.put(key, sequence);
                 }
-            }
+            });
         }
         ByteWriter answer = new ByteWriter().writeVarint(sequences.size());
         sequences.forEach((key, sequence) -> {
@@ -169,7 +159,7 @@ final class ExpiryPulls implements PullTopic {
                 chainEnds.put(
                         entry.getKey(),
                         new ChainEnd(
-                                Math.min(entry.getValue(), findMaxSequence(past, origin)),
+                                Math.min(entry.getValue(), past.findMaxSequence(origin)),
                                 request.wallMillis - lifetimeMillis));
             }
         }
@@ -187,13 +177,5 @@ final class ExpiryPulls implements PullTopic {
                         .mapToInt(room::findPosition)
                         .filter(position -> position >= 0)
                         .toArray());
-    }
-
-    private static int findMaxSequence(EventSet events, Origin origin) {
-        return origin.getBranches().stream()
-                .mapToInt(Branch::getIndex)
-                .map(events::getMaxSequence)
-                .max()
-                .orElse(0);
     }
 }

@@ -28,6 +28,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ final class RetentionEnforcer {
     private static final int MARKS_PER_LIFETIME = 64;
     private static final long MIN_INTERVAL_MILLIS = 500;
     private static final long MAX_INTERVAL_MILLIS = 60_000;
+    private static final long REPLICATION_INTERVAL_MILLIS = 5000;
 
     /** The rate at which all servers together erase a backlog. A proof takes 130 bytes on each link. */
     private static final double BACKLOG_ERASURES_PER_SECOND = 32;
@@ -70,6 +72,7 @@ final class RetentionEnforcer {
     private final ProofSigner signer;
     private final long quarantineMillis;
     private final ArrivalTimes arrivals;
+    private final ReplicatedExpiries replicatedExpiries;
     private final long startMillis;
     private final Map<Room, LimitedRoom> limitedRooms = new HashMap<>();
 
@@ -90,12 +93,14 @@ final class RetentionEnforcer {
         this.quarantineMillis = quarantineMillis;
         startMillis = context.scheduler().getNow();
         arrivals = new ArrivalTimes(context.store(), timers);
+        replicatedExpiries = new ReplicatedExpiries(context);
     }
 
     /** Hides the messages that had expired before the start, before it returns. */
     void startEnforcing() {
         context.rooms().addDeletionListener(room -> {
             if (limitedRooms.remove(room) != null) {
+                replicatedExpiries.deleteExpiry(room.getId());
                 SalvagedExpiry.deleteExpiry(context.store(), room.getId());
             }
         });
@@ -104,6 +109,21 @@ final class RetentionEnforcer {
             limitedRooms.computeIfAbsent(room, LimitedRoom::new).alarm.wakeNow();
         });
         Set<RoomId> salvagedRoomIds = SalvagedExpiry.listRoomIds(context.store());
+        replicatedExpiries.addReturnListener((roomId, returned) -> {
+            SalvagedExpiry stored = SalvagedExpiry.findExpiry(context.store(), roomId);
+            SalvagedExpiry expiry = stored != null
+                            && (stored.policyId().equals(returned.policyId())
+                                    || !stored.lastExpiredId().equals(EventId.ZERO))
+                    ? stored.addChainEnds(returned.chainEnds())
+                    : returned;
+            Room room = context.rooms().findRoom(roomId);
+            if (room == null || room.getLength() == 0) {
+                expiry.storeExpiry(context.store(), roomId);
+                salvagedRoomIds.add(roomId);
+            } else {
+                limitedRooms.computeIfAbsent(room, LimitedRoom::new).extendExpiry(expiry);
+            }
+        });
         context.rooms().addAppendListener(room -> {
             LimitedRoom limited = salvagedRoomIds.remove(room.getId())
                     ? limitedRooms.computeIfAbsent(room, LimitedRoom::new)
@@ -136,8 +156,7 @@ final class RetentionEnforcer {
                 ? limited.chains.getExpiry()
                 : new SalvagedExpiry(
                         requireNonNull(limited.findPolicy()).getId(), EventId.ZERO, List.of(), Map.of(), List.of());
-        limited.storeExpiry(expiry.addChainEnds(chainEnds));
-        views.apply(room).reportExpiry();
+        limited.extendExpiry(expiry.addChainEnds(chainEnds));
     }
 
     /** A later policy applies to the earlier messages too. */
@@ -163,6 +182,9 @@ final class RetentionEnforcer {
         private @Nullable ExpiredChains chains;
         private long lifetimeMillis;
         private int erasableEndPosition;
+        private @Nullable ExpiredEvents replicatedEvents;
+        private int replicatedPolicyPosition;
+        private long nextReplicationMillis = Scheduler.DISTANT_PAST;
 
         /** The erasures that may be made now: one for each new own message, and this server's share of a backlog. */
         private double erasureCredit;
@@ -249,6 +271,38 @@ final class RetentionEnforcer {
             return policy == null ? 0 : RetentionPolicies.readLifetimeMillis(views.apply(room), policy);
         }
 
+        void extendExpiry(SalvagedExpiry expiry) {
+            storeExpiry(expiry);
+            views.apply(room).reportExpiry();
+            alarm.wakeNow();
+        }
+
+        /** While an earlier row can return, a new one would replace it. */
+        private void replicateExpiry() {
+            ExpiredEvents events = views.apply(room).getExpiredEvents();
+            int policyPosition = readRow(POLICY_POSITION_ROW);
+            if (events.equals(replicatedEvents) && policyPosition == replicatedPolicyPosition) {
+                return;
+            }
+            long nowMillis = context.scheduler().getNow();
+            if (gateway.getServerLog().mayRowsReturn() || nowMillis < nextReplicationMillis) {
+                alarm.wakeAfter(REPLICATION_INTERVAL_MILLIS);
+                return;
+            }
+            nextReplicationMillis = nowMillis + REPLICATION_INTERVAL_MILLIS;
+            replicatedEvents = events;
+            replicatedPolicyPosition = policyPosition;
+            jobs.addJob(() -> {
+                StateEvent policy = room.isDeleted() ? null : findPolicy();
+                if (policy != null && lifetimeMillis > 0) {
+                    replicatedExpiries.storeExpiry(views.apply(room), policy, lifetimeMillis);
+                } else if (chains == null) {
+                    replicatedExpiries.deleteExpiry(room.getId());
+                }
+                return false;
+            });
+        }
+
         void storeExpiry(SalvagedExpiry expiry) {
             expiry.storeExpiry(context.store(), room.getId());
             chains = new ExpiredChains(room, expiry);
@@ -265,6 +319,7 @@ final class RetentionEnforcer {
                 return;
             }
             hideExpiredMessages();
+            replicateExpiry();
             // A server that has left would not learn of the policy's end.
             if (lifetimeMillis == 0
                     || !room.getServers().isJoined(context.getServerName())

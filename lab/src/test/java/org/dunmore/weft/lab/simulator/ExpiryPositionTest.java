@@ -115,6 +115,35 @@ class ExpiryPositionTest {
         assertThat(isShown(2, expiredId)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossOfTheDiskShowsNoExpiredMessageAndHidesNoMissedOne(boolean restoresBackup) {
+        simulation.enableServerLogs();
+        List.of(0, 1, 2).forEach(index -> fixture.restartServer(index, _ -> {}));
+        LogOwner owner = new LogOwner(simulation, fixture.getServer(0));
+        EventId earlyId = fixture.sendMessage(1);
+        fixture.awaitEvent(0, earlyId);
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
+        setPolicy();
+        EventId expiredId = fixture.sendMessage(1);
+        fixture.awaitEvent(0, expiredId);
+        awaitExpiry(expiredId);
+        simulation.runFor(10_000);
+        owner.awaitReplication(120_000);
+        fixture.splitNetwork(0);
+        EventId missedId = fixture.sendMessage(1);
+        simulation.runFor(2 * LIFETIME_MILLIS);
+
+        fixture.restartServer(0, restoresBackup ? server -> server.restoreBackup(backup) : SimulatedServer::wipeDisk);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(0, missedId);
+        simulation.runFor(60_000);
+
+        assertThat(List.of(isShown(0, earlyId), isShown(0, expiredId), isShown(0, missedId)))
+                .containsExactly(false, false, true);
+    }
+
     private void setPolicy() {
         SimulatedUser creator = fixture.getUser(0);
         fixture.awaitEvent(
