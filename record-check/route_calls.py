@@ -224,6 +224,7 @@ def call_admin_data_routes(call: CallRoute, values: Json) -> None:
     call(f"POST {ROOM}/erase/{{eventId}}", {})
     call("POST /purges", {})
     call("POST /erasure_codes", {"code": "none"}, expected_status=400)
+    call("POST /upload_erasures", {"user_id": "none", "before": "2000-01-01"}, expected_status=400)
     call("POST /revocations", {"revocation": base64.b64encode(bytes(96)).decode()}, expected_status=400)
     call("POST /server_log/reload_recovery_key", {})
     call("POST /server_log/unlock", {"recovery_key": "none"}, expected_status=400)

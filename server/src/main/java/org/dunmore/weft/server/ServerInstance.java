@@ -156,6 +156,16 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         }
     }
 
+    /** Returns an eighth of the database's free space or budget (docs/reference/server-log.md#quotas). */
+    private long computeLogPoolBytes() {
+        long budgetBytes = setup.config().storage().budgetBytes();
+        return Math.clamp(
+                        database.getFreeBytes() - GroupCommitter.RESUME_BYTES,
+                        0,
+                        budgetBytes > 0 ? budgetBytes : Long.MAX_VALUE)
+                / 8;
+    }
+
     private Components createComponents() {
         ServerConfig config = setup.config();
         ServerConfig.Federation federation = config.federation();
@@ -229,6 +239,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                         context, database, node.startArchives(config.storage().archives(), newDriver::requestPoll))));
         node.setForgottenCheck(clientApi.getRoomUsage().memberships()::isForgotten);
         node.startDeletingRooms(clientApi.getRoomUsage()::isUnused);
+        node.getLogHost().setPoolSize(this::computeLogPoolBytes);
+        node.getServerLog().getUploadBudget().setLocalLimit(this::computeLogPoolBytes);
         node.getServerLog().setRecoveryKey(RecoveryKeyFile.fromConfig(config).readPublicKey());
         node.getServerLog().startReplication();
         return new Components(

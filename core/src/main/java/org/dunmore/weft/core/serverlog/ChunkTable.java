@@ -1,28 +1,43 @@
 package org.dunmore.weft.core.serverlog;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
-/** Immutable rows that are in the server log while it has space, and otherwise only on this disk. Keys have no table prefix. */
+/** Immutable rows that are in the server log while the {@link LogQuota} permits, and otherwise only on this disk. Keys have no table prefix. */
 public final class ChunkTable {
-    /** Leaves space in the log for events and accounts. */
-    private static final long MAX_LOG_BYTES = 176L << 20;
+    /** The overflow table of each replicated one. */
+    public static final Map<Table, Table> OVERFLOW_TABLES = Collections.unmodifiableMap(new EnumMap<>(Map.of(
+            Table.BACKUP_KEYS, Table.BACKUP_KEY_OVERFLOW,
+            Table.DEVICE_INBOXES, Table.DEVICE_INBOX_OVERFLOW,
+            Table.MAILBOX_PAYLOADS, Table.MAILBOX_PAYLOAD_OVERFLOW)));
 
     private final ReplicatedStore store;
     private final Table replicatedTable;
     private final Table overflowTable;
+    private final Function<byte[], String> accountFinder;
 
-    public ChunkTable(ReplicatedStore store, Table replicatedTable, Table overflowTable) {
+    /** Names this run in the versions of overflow rows. It is 0 until the first one. */
+    private long writerId;
+
+    /** {@code accountFinder} maps a key to the local user or the other server that is charged for its row. */
+    public ChunkTable(ReplicatedStore store, Table replicatedTable, Function<byte[], String> accountFinder) {
+        this.accountFinder = accountFinder;
         this.store = store;
         this.replicatedTable = replicatedTable;
-        this.overflowTable = overflowTable;
+        overflowTable = requireNonNull(OVERFLOW_TABLES.get(replicatedTable));
     }
 
     /** Registers a callback for the key of each row that the server log returns or deletes. */
@@ -36,14 +51,30 @@ public final class ChunkTable {
     }
 
     public void putRow(byte[] key, byte[] value) {
-        boolean fitsLog =
-                store.getIndex().getByteCount() < MAX_LOG_BYTES && key.length + value.length < LogRecord.MAX_ROW_BYTES;
-        store.put(addPrefix(fitsLog ? replicatedTable : overflowTable, key), value);
+        LogQuota quota = store.getIndex().getQuota();
+        String account = accountFinder.apply(key);
+        byte[] replicatedKey = addPrefix(replicatedTable, key);
+        boolean hasSpace =
+                ConsumedChunks.isQueuedMessage(replicatedKey) ? quota.hasQueueSpace(account) : quota.hasSpace(account);
+        if (hasSpace && key.length + value.length < LogRecord.MAX_ROW_BYTES) {
+            quota.chargeWrites(account, () -> store.put(replicatedKey, value));
+        } else {
+            store.put(addPrefix(overflowTable, key), value);
+            if (writerId == 0) {
+                writerId = store.createUniqueNumber();
+            }
+            new ConsumedChunks(store).addOverflowRow(replicatedKey, writerId);
+        }
     }
 
     public void deleteRow(byte[] key) {
-        store.delete(addPrefix(replicatedTable, key));
-        store.delete(addPrefix(overflowTable, key));
+        store.getIndex()
+                .getQuota()
+                .chargeWrites(accountFinder.apply(key), () -> store.delete(addPrefix(replicatedTable, key)));
+        if (store.get(addPrefix(overflowTable, key)) != null) {
+            store.delete(addPrefix(overflowTable, key));
+            new ConsumedChunks(store).removeOverflowRow(addPrefix(replicatedTable, key));
+        }
     }
 
     /** Returns the first {@code maxCount} keys, ascending, that start with {@code prefix} and are greater than {@code previousKey}. */
@@ -72,11 +103,11 @@ public final class ChunkTable {
                 .flatMap(List::stream);
     }
 
-    private static byte[] addPrefix(Table table, byte[] key) {
+    static byte[] addPrefix(Table table, byte[] key) {
         return table.startKey().writeBytes(key).toByteArray();
     }
 
-    private static byte[] removePrefix(byte[] key) {
+    static byte[] removePrefix(byte[] key) {
         return Arrays.copyOfRange(key, 1, key.length);
     }
 }

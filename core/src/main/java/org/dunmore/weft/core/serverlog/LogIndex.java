@@ -18,15 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The version of each replicated row, by record ID. The values stay in their own tables. */
 public final class LogIndex {
-    /** The log keeps this many of the latest deletions. Older ones move to {@link Table#EXPIRED_DELETIONS}, on this disk alone. */
+    /** The log keeps at least this many of the latest deletions. Older ones can move to {@link Table#EXPIRED_DELETIONS}, on this disk alone. */
     static final int MAX_DELETION_COUNT = 65_536;
 
     /** The deletions of these tables stay in the log. After the loss of this disk, a returned credential would work, and a returned tombstone would discard a room. */
     private static final Set<Table> PERMANENT_DELETION_TABLES = EnumSet.of(
             Table.DEVICES, Table.ACCESS_TOKENS, Table.REGISTRATION_TOKENS, Table.DEVICE_KEYS, Table.ROOM_TOMBSTONES);
 
-    /** A larger log expires those too. A user's logouts could otherwise take it to the size at which replicas refuse every change. */
-    static final long MAX_BYTES_WITH_OLD_DELETIONS = 224L << 20;
+    /** The server itself deletes these rows all the time, and a returned one does no harm. */
+    private static final Set<Table> TRANSIENT_TABLES =
+            EnumSet.of(Table.LOG_REPLICAS, Table.KEY_CLAIMS, Table.CREATED_ROOMS, Table.FILTERS);
 
     /** An upper bound on what a replica stores for a record beyond the encoded {@link LogRecord}. */
     private static final int RECORD_OVERHEAD_BYTES = 192;
@@ -66,20 +67,34 @@ public final class LogIndex {
     private final KeyValueStore store;
     private final LogCipher cipher;
     private final Map<Table, Integer> uncopiedCounts = new EnumMap<>(Table.class);
+    private final LogQuota quota;
     private Consumer<RecordId> changeListener = _ -> {};
     private long recordCount;
     private long byteCount;
+    private long uploadBytes;
+    private long queuedBytes;
     private long lastDeletionNumber;
 
     LogIndex(KeyValueStore store, LogCipher cipher) {
         this.store = store;
         this.cipher = cipher;
+        quota = new LogQuota(store, this);
         byte[] totals = store.get(Table.LOG_TOTALS.createKey());
         if (totals != null) {
             ByteReader reader = new ByteReader(totals);
             recordCount = reader.readVarlong();
             byteCount = reader.readVarlong();
             lastDeletionNumber = reader.readVarlong();
+            if (reader.getRemaining() > 0) {
+                uploadBytes = reader.readVarlong();
+                queuedBytes = reader.readVarlong();
+            } else {
+                // Data format 7 stored no subtotals.
+                store.scanPrefix(Table.LOG_INDEX.createKey(), (_, value) -> {
+                    addToSubtotals(Entry.decodeEntry(value), 1);
+                    return true;
+                });
+            }
         }
         store.scanPrefix(Table.LOG_UNCOPIED.createKey(), (_, tablePrefix) -> {
             addUncopiedCount(tablePrefix, 1);
@@ -165,6 +180,24 @@ public final class LogIndex {
         return byteCount;
     }
 
+    /** Returns the part of {@link #getByteCount} that the chunks of uploads take. They have a quota of their own. */
+    public long getUploadBytes() {
+        return uploadBytes;
+    }
+
+    public long getBytesWithoutUploads() {
+        return byteCount - uploadBytes;
+    }
+
+    /** Returns the part of {@link #getByteCount} that queued to-device messages take. */
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
+    public LogQuota getQuota() {
+        return quota;
+    }
+
     /** Returns the number of records that no replica has confirmed, for each table that has any. */
     public Map<Table, Integer> getUncopiedCounts() {
         return new EnumMap<>(uncopiedCounts);
@@ -238,6 +271,7 @@ public final class LogIndex {
         if (replaced != null) {
             recordCount--;
             byteCount -= replaced.byteCount;
+            addToSubtotals(replaced, -1);
             markCopied(id);
         }
         if (entry == null) {
@@ -253,8 +287,17 @@ public final class LogIndex {
     private void addToTotals(RecordId id, Entry entry) {
         recordCount++;
         byteCount += entry.byteCount;
+        addToSubtotals(entry, 1);
         store.put(createKey(Table.LOG_UNCOPIED, id), Arrays.copyOf(entry.key, 1));
         addUncopiedCount(entry.key, 1);
+    }
+
+    private void addToSubtotals(Entry entry, long sign) {
+        if (Table.UPLOAD_CHUNKS.containsKey(entry.key)) {
+            uploadBytes += sign * entry.byteCount;
+        } else if (ConsumedChunks.isQueuedMessage(entry.key)) {
+            queuedBytes += sign * entry.byteCount;
+        }
     }
 
     private void storeTotals() {
@@ -264,6 +307,8 @@ public final class LogIndex {
                         .writeVarint(recordCount)
                         .writeVarint(byteCount)
                         .writeVarint(lastDeletionNumber)
+                        .writeVarint(uploadBytes)
+                        .writeVarint(queuedBytes)
                         .toByteArray());
     }
 
@@ -284,9 +329,12 @@ public final class LogIndex {
         return lastDeletionNumber;
     }
 
+    /** A user's logouts must not take the log to the size at which replicas refuse every change. */
     private boolean staysInLog(Entry deletion) {
-        return PERMANENT_DELETION_TABLES.contains(ReplicatedStore.findReplicatedTable(deletion.key))
-                && byteCount < MAX_BYTES_WITH_OLD_DELETIONS;
+        Table table = ReplicatedStore.findReplicatedTable(deletion.key);
+        return PERMANENT_DELETION_TABLES.contains(table)
+                ? quota.getFreeBytes() > 0
+                : !TRANSIENT_TABLES.contains(table) && !quota.isHalfFull();
     }
 
     private void addUncopiedCount(byte[] key, int difference) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -98,6 +99,16 @@ public final class LogRepair {
         invalidateIndex(store);
     }
 
+    /** Lets the replicas return every queued message that a rebuilt store lacks, if {@code mayLackRows} holds for a table of them. */
+    public void repairQueues(Predicate<Table> mayLackRows) {
+        if (Stream.concat(
+                        Stream.of(Table.DEVICE_INBOXES, Table.MAILBOX_PAYLOADS),
+                        ChunkTable.OVERFLOW_TABLES.values().stream())
+                .anyMatch(mayLackRows)) {
+            new ConsumedChunks(store).deleteLastNumbers();
+        }
+    }
+
     private void repairIndexedRow(byte[] entryKey, LogIndex.Entry entry) {
         byte[] key = entry.key();
         // The digests of an index that belongs to a replaced server key cannot be checked.
@@ -149,7 +160,7 @@ public final class LogRepair {
     }
 
     /** Makes the next start drop the entries of the deleted rows. */
-    private static void invalidateIndex(KeyValueStore store) {
+    static void invalidateIndex(KeyValueStore store) {
         store.delete(Table.LOG_TOTALS.createKey());
     }
 }

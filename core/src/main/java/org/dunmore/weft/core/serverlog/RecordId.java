@@ -34,6 +34,10 @@ public record RecordId(long high, long low) implements Comparable<RecordId> {
         return writer.writeLong(high).writeLong(low);
     }
 
+    public boolean isUploadChunk() {
+        return !isBefore(FIRST_UPLOAD_CHUNK);
+    }
+
     public boolean isBefore(RecordId other) {
         return compareTo(other) < 0;
     }

@@ -168,8 +168,8 @@ public enum Table {
 
     // Deletions that the server log does not hold: 0xFC-0xFD
     EXPIRED_DELETIONS(0xFC, Kind.PRIMARY, Restore.SERVER_LOG, RoomDeletion.KEEP),
-    /** It describes this disk's queues, so it must not outlast them, or be copied to another disk. */
-    CONSUMED_CHUNKS(0xFD, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
+    /** It describes this disk's queues, so {@code LogRepair} corrects it if they are damaged, and no other disk gets it. */
+    CONSUMED_CHUNKS(0xFD, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
 
     // Room upgrades, aliases and the client view of power levels: 0xC8-0xD0
     UPGRADE_STEPS(0xC8, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),

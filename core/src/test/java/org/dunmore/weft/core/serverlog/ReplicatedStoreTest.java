@@ -176,6 +176,23 @@ class ReplicatedStoreTest {
         assertThat(store.hasDeletion(TABLE.createKey(100))).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"ALIASES", "BACKUP_KEYS"})
+    void oldDeletionByAUserOutlastsAWipeAndAStaleReplica(Table table) {
+        store.put(table.createKey(1), new byte[1]);
+        LogRecord staleRecord = getRecord(store, table.createKey(1));
+        store.delete(table.createKey(1));
+        expireDeletions();
+        ReplicatedStore wiped = openStore(new MemoryStore());
+
+        wiped.mergeRecord(staleRecord);
+        if (store.findDigest(store.getCipher().computeRecordId(table.createKey(1))) != null) {
+            wiped.mergeRecord(getRecord(store, table.createKey(1)));
+        }
+
+        assertThat(wiped.get(table.createKey(1))).isNull();
+    }
+
     @Test
     void deletionThatHasLeftTheLogOutlastsAStaleReplicaAndARestore() {
         putRow(store, -1, "deleted");

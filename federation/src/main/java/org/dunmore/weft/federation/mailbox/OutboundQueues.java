@@ -21,7 +21,10 @@ final class OutboundQueues {
 
     OutboundQueues(MailboxContext context) {
         this.context = context;
-        payloads = new ChunkTable(context.getStore(), Table.MAILBOX_PAYLOADS, Table.MAILBOX_PAYLOAD_OVERFLOW);
+        payloads = new ChunkTable(
+                context.getStore(),
+                Table.MAILBOX_PAYLOADS,
+                key -> PayloadKey.decodeKey(key, 0).senderId());
         retained = new RetainedPayloads(context);
     }
 

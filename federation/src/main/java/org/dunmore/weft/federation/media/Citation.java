@@ -9,6 +9,11 @@ import org.dunmore.weft.federation.wire.MediaMessage;
 
 /** The accepted event at {@code position}, whose content has the URI of a file. */
 public record Citation(MediaId mediaId, Room room, int position) {
+    /** Returns what stands for a citation when the file is sought by its ID alone, over the links of {@code room}. */
+    static Citation createUncited(MediaId mediaId, Room room) {
+        return new Citation(mediaId, room, 0);
+    }
+
     String getSender() {
         return room.getEvent(position).getSender();
     }

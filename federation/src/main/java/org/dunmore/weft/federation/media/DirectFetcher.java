@@ -47,19 +47,23 @@ final class DirectFetcher {
     private final MediaContext context;
     private final int maxFetchCount;
     private final long durationMillis;
-    private final Consumer<MediaMessage.Reference> completionListener;
+    private final Consumer<Target> completionListener;
+    private final Consumer<Target> revocationListener;
     private final Map<Target, Fetch> fetches = new LinkedHashMap<>();
     private final Alarm checkAlarm;
 
     /**
      * @param durationMillis how long the source is asked after a user's last request
      * @param completionListener runs when the source has supplied the manifest, and the file is stored
+     * @param revocationListener runs when the source has answered {@link MediaMessage.Reply#RIGHT_ENDED}
      */
     DirectFetcher(
             MediaContext context,
             int maxFetchCount,
             long durationMillis,
-            Consumer<MediaMessage.Reference> completionListener) {
+            Consumer<Target> completionListener,
+            Consumer<Target> revocationListener) {
+        this.revocationListener = revocationListener;
         this.context = context;
         this.maxFetchCount = maxFetchCount;
         this.durationMillis = durationMillis;
@@ -127,6 +131,9 @@ final class DirectFetcher {
         if (reply.status() == MediaMessage.Status.PENDING || link.isTimeout(reply)) {
             return completedFuture(false);
         }
+        if (reply.status() == MediaMessage.Status.UNAVAILABLE && reply.progress() == MediaMessage.Reply.RIGHT_ENDED) {
+            revocationListener.accept(target);
+        }
         MediaId id = target.reference.mediaId();
         MediaManifest manifest;
         try {
@@ -135,6 +142,12 @@ final class DirectFetcher {
             throw new RemoteFailureException(
                     RemoteFailureException.Reason.NOT_FOUND, target.sourceName + " does not supply this file");
         }
+        return storeFile(target, link, manifest);
+    }
+
+    /** Transfers the file over {@code link} unless it is stored, and completes with whether it then is. */
+    CompletableFuture<Boolean> storeFile(Target target, MediaLink link, MediaManifest manifest) {
+        MediaId id = target.reference.mediaId();
         return context.files().findManifest(id).thenCompose(stored -> {
             if (stored.isPresent() || context.transfers().isTransferring(id)) {
                 return completedFuture(stored.isPresent());
@@ -155,7 +168,7 @@ final class DirectFetcher {
         }
         fetches.remove(target, fetch);
         if (failure == null) {
-            completionListener.accept(target.reference);
+            completionListener.accept(target);
             fetch.waiters.forEach(waiter -> waiter.complete(true));
         } else {
             Throwable cause = failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;

@@ -48,7 +48,8 @@ final class InviteAvatars {
         this.context = context;
         this.index = index;
         this.inviteFinder = inviteFinder;
-        fetcher = new DirectFetcher(context, MAX_FETCH_COUNT, MANIFEST_TIMEOUT_MILLIS, this::recordAvatar);
+        fetcher = new DirectFetcher(
+                context, MAX_FETCH_COUNT, MANIFEST_TIMEOUT_MILLIS, target -> recordAvatar(target.reference()), _ -> {});
     }
 
     /** Returns the citation by the room's avatar, if {@code reference} names a pending invite of a user of {@code serverName}. */

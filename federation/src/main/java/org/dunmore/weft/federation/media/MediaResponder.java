@@ -28,6 +28,9 @@ final class MediaResponder implements Connection.StreamWorker {
     private static final int MAX_FORWARDED_BYTES = 1 << 20;
     private static final int REQUEST_COST = 200;
 
+    /** A transfer counts as running for this long after its last range. */
+    private static final long TRANSFER_IDLE_MILLIS = 3000;
+
     private final MediaContext context;
     private final MediaFetcher fetcher;
     private final PathSearches pathSearches;
@@ -39,6 +42,7 @@ final class MediaResponder implements Connection.StreamWorker {
     private int heldCount;
     private int readCount;
     private int forwardedBytes;
+    private long transferEndMillis = Long.MIN_VALUE;
 
     /** The requests that wait for a {@link RemovalChecks} result. Those of one room stay in order. */
     private final Map<Room, List<Request>> deferredRequestsByRoom = new HashMap<>();
@@ -62,6 +66,10 @@ final class MediaResponder implements Connection.StreamWorker {
     /** Returns how long a server holds a manifest request from or to {@code peer} while it fetches the file. */
     static long getHoldMillis(Peer peer) {
         return MediaSources.isNear(peer) ? 2000 : 10_000;
+    }
+
+    boolean isServingOtherSite() {
+        return context.getNow() < transferEndMillis && !MediaSources.isNear(connection.getPeer());
     }
 
     void enqueueRequest(Request request) {
@@ -92,11 +100,12 @@ final class MediaResponder implements Connection.StreamWorker {
         if (reference.equals(MediaMessage.Reference.createUncited(id)) || uncitedFiles.isUncitedUpload(id)) {
             Status status = uncitedFiles.getUploadStatus(id);
             if (status == Status.AVAILABLE) {
-                readFile(request, () -> sendStatus(request, Status.UNAVAILABLE));
+                // The server log can still return a missing upload.
+                readFile(request, () -> sendStatus(request, Status.PENDING));
                 return REQUEST_COST;
             }
             if (reference.equals(MediaMessage.Reference.createUncited(id))) {
-                sendStatus(request, status);
+                sendReply(request, status, uncitedFiles.hasRightEnded(id) ? Reply.RIGHT_ENDED : 0, new byte[0]);
                 return REQUEST_COST;
             }
         }
@@ -131,10 +140,27 @@ final class MediaResponder implements Connection.StreamWorker {
         if (citation.position() < 0) {
             // The event is on its way. A refusal would make the requester fetch a second copy for the site.
             sendStatus(request, getHopLimit(request) > 0 ? Status.PENDING : Status.UNAVAILABLE);
+        } else if (citation.equals(Citation.createUncited(id, room))
+                && !context.rights().isShown(citation)) {
+            answerUncitedRequest(request, citation);
         } else {
             answerRequest(request, citation);
         }
         return REQUEST_COST;
+    }
+
+    /** Answers a member that seeks a file by its ID. Only a server that is not the uploader's passes the request on. */
+    private void answerUncitedRequest(Request request, Citation citation) {
+        UncitedFiles uncitedFiles = context.rights().getUncitedFiles();
+        MediaId id = citation.mediaId();
+        Runnable missingFileHandler = request instanceof ManifestRequest || uncitedFiles.isUpload(id)
+                ? () -> sendStatus(request, Status.UNAVAILABLE)
+                : () -> handleMissingFile(request, citation);
+        if (uncitedFiles.getUploadStatus(id) == Status.AVAILABLE || uncitedFiles.findGrantor(id) != null) {
+            readFile(request, missingFileHandler);
+        } else {
+            missingFileHandler.run();
+        }
     }
 
     private void answerRequest(Request request, @Nullable Citation citation) {
@@ -255,6 +281,9 @@ final class MediaResponder implements Connection.StreamWorker {
 
     private void sendContent(Request request, int relayCount, byte[] bytes) {
         int endOffset = request instanceof RangeRequest range ? range.offset() + range.length() : 0;
+        if (endOffset > 0) {
+            transferEndMillis = context.getNow() + TRANSFER_IDLE_MILLIS;
+        }
         budget.recordReply(request.reference().mediaId(), endOffset, bytes.length, context.getNow());
         sendReply(request, Status.AVAILABLE, relayCount, bytes);
     }

@@ -46,7 +46,8 @@ final class MediaRights {
         this.context = context;
         this.index = index;
         this.views = views;
-        uncitedFiles = new UncitedFiles(context.store(), index, files, this::isShown);
+        uncitedFiles =
+                new UncitedFiles(context.store(), index, files, citation -> isShown(citation) && !isExpired(citation));
     }
 
     void setForgottenCheck(BiPredicate<String, Room> check) {
@@ -133,6 +134,16 @@ final class MediaRights {
         return index.hasCitation(citation)
                 && citation.isOwnStatement()
                 && views.apply(citation.room()).isShownInFull(citation.position());
+    }
+
+    private boolean isExpired(Citation citation) {
+        return views.apply(citation.room())
+                .getExpiredEvents()
+                .containsEvent(citation.room().getEvent(citation.position()));
+    }
+
+    boolean isJoined(String userId, Room room) {
+        return views.apply(room).getAccess(userId).getMembership() == Membership.JOIN;
     }
 
     /** If a local user forwarded the file with {@code citation}, returns the original citation, and otherwise the argument. */

@@ -53,7 +53,7 @@ public final class MediaService {
     private final MediaContext context;
     private final CitationIndex index;
     private final MediaFetcher fetcher;
-    private final DirectFetcher uncitedFetcher;
+    private final UncitedFetcher uncitedFetcher;
     private final UncitedFiles uncitedFiles;
     private final InviteAvatars inviteAvatars;
     private final PathSearches pathSearches;
@@ -67,7 +67,6 @@ public final class MediaService {
 
     private final Alarm deletionAlarm;
     private Predicate<MediaId> mayLackCitations = _ -> false;
-    private Consumer<MediaId> citationListener = _ -> {};
 
     /** {@code packetRoundTrips} maps a connection ID to TCP's round trip in milliseconds, or to -1 for a relayed one. */
     public MediaService(
@@ -90,11 +89,7 @@ public final class MediaService {
         pathSearches = new PathSearches(context);
         fetcher = new MediaFetcher(context, pathSearches);
         uncitedFiles = context.rights().getUncitedFiles();
-        uncitedFetcher = new DirectFetcher(
-                context,
-                MediaFetcher.MAX_FETCH_COUNT,
-                MediaFetcher.USER_DEMAND_MILLIS,
-                reference -> uncitedFiles.recordGrant(reference.mediaId()));
+        uncitedFetcher = new UncitedFetcher(context, pathSearches);
         inviteAvatars = new InviteAvatars(context, index, inviteFinder);
         removalChecks = new RemovalChecks(context);
         forwardVerifier = new ForwardVerifier(context, index, fetcher);
@@ -144,9 +139,16 @@ public final class MediaService {
             if (manifest.isPresent()
                     && ((isUploader && !erased)
                             || context.rights().hasRight(id, reader)
-                            || uploadStatus == MediaMessage.Status.AVAILABLE
-                            || uncitedFiles.hasValidGrant(id))) {
+                            || uploadStatus == MediaMessage.Status.AVAILABLE)) {
                 return completedFuture(manifest);
+            }
+            long deadline = context.getNow() + timeoutMillis;
+            if (manifest.isPresent() && uncitedFiles.findGrantor(id) != null) {
+                return uncitedFetcher
+                        .confirmGrant(id, userId, timeoutMillis)
+                        .thenCompose(isValid -> isValid
+                                ? completedFuture(manifest)
+                                : openFile(originName, id, reader, Math.max(0, deadline - context.getNow())));
             }
             // No peer can know better than this server whether a local sender could read the file.
             List<Citation> candidates = context.rights().listCandidates(id, reader).stream()
@@ -161,22 +163,18 @@ public final class MediaService {
                 return avatar.get();
             }
             List<CompletableFuture<Boolean>> fetches = new ArrayList<>();
-            long deadline = context.getNow() + timeoutMillis;
             for (Citation citation : candidates) {
                 fetches.add(
                         fetcher.fetchFile(citation, userId, MediaMessage.ManifestRequest.MAX_HOP_LIMIT, timeoutMillis));
             }
             CompletableFuture<Boolean> fetchById = mayBeUncited(originName, candidates)
                     ? uncitedFetcher.fetchFile(
-                            new DirectFetcher.Target(
-                                    MediaMessage.Reference.createUncited(id), originName, Long.MAX_VALUE),
-                            userId,
-                            timeoutMillis)
+                            id, context.peers().getDirectory().getPeer(originName), userId, timeoutMillis)
                     : CompletableFuture.failedFuture(new RemoteFailureException(
                             RemoteFailureException.Reason.NOT_FOUND,
                             "no event that the user may read cites this file"));
             if (fetches.isEmpty()
-                    && uploadStatus == MediaMessage.Status.PENDING
+                    && uploadStatus != MediaMessage.Status.UNAVAILABLE
                     && originName.equals(context.node().getServerName())) {
                 return completedFuture(Optional.empty());
             }
@@ -201,10 +199,15 @@ public final class MediaService {
                                 || citation.getSenderServer().equals(originName));
     }
 
-    /** Sets the condition under which no upload is deleted, because events that a data loss removed may yet return. */
-    public void setRecoveryCheck(Predicate<MediaId> check) {
+    /**
+     * Sets the conditions that follow a data loss.
+     *
+     * @param check holds while events that a data loss removed may yet return, so that no upload is deleted or denied
+     * @param catchUpCheck holds while reachable servers are returning data, so that no upload is served by its ID either
+     */
+    public void setRecoveryCheck(Predicate<MediaId> check, BooleanSupplier catchUpCheck) {
         mayLackCitations = check;
-        uncitedFiles.setRecoveryCheck(check);
+        uncitedFiles.setRecoveryCheck(check, catchUpCheck);
     }
 
     /** Sets the test of whether a user has forgotten a room, whose events then give that user no right to a file. */
@@ -217,9 +220,9 @@ public final class MediaService {
         context.rights().setUploaderCheck(check);
     }
 
-    /** Sets the callback for an event that cites an upload of this server. It runs during the append. */
-    public void setCitationListener(Consumer<MediaId> listener) {
-        citationListener = listener;
+    /** Returns whether a server at another site is fetching a file from this one. */
+    public boolean isServingOtherSite() {
+        return responders.values().stream().anyMatch(MediaResponder::isServingOtherSite);
     }
 
     /** Verifies the file's citations in the background. Call it when its uploader becomes known. */
@@ -266,6 +269,13 @@ public final class MediaService {
         return uncitedFiles.isUncitedUpload(id);
     }
 
+    /** Deletes an upload for which {@link #isUncitedUpload} holds, at the operator's request, and ends the right to its cached copies. */
+    public void eraseUncitedUpload(MediaId id) {
+        uncitedFiles.endRight(id);
+        context.node().store().put(createDeletionKey(id), new byte[0]);
+        deleteAfterSync(id);
+    }
+
     /** Returns whether a local user's event that is not erased gives a right to the file. */
     public boolean isForwarded(MediaId id) {
         return streamLocalSenders(id).findAny().isPresent();
@@ -273,7 +283,7 @@ public final class MediaService {
 
     /** Returns whether any event that is not erased cites the file, verified or not. */
     public boolean hasCitation(MediaId id) {
-        return !index.listCitationsAfter(id, null, 1).isEmpty();
+        return uncitedFiles.hasCitation(id);
     }
 
     /**
@@ -340,9 +350,6 @@ public final class MediaService {
             index.putCitation(citation, isVerified);
             if (isVerified) {
                 uncitedFiles.recordCitation(citation);
-            }
-            if (context.files().findUploader(id) != null) {
-                citationListener.accept(id);
             }
             if (!context.rights().isByUploader(citation)) {
                 forwardVerifier.enqueueCitation(citation);

@@ -125,6 +125,7 @@ final class PathSearches {
         // No link leads to a server that has left the room.
         String senderServer = citation.getSenderServer();
         if (!replica.isMember(senderServer)
+                && context.rights().isShown(citation)
                 && !senderServer.equals(context.node().getServerName())) {
             search.unaskedPeers.add(context.peers().getDirectory().getPeer(senderServer));
         }

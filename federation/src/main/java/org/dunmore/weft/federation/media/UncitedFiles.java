@@ -1,12 +1,17 @@
 package org.dunmore.weft.federation.media;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The right to a file by its ID alone, which lasts until an unencrypted event cites the file. An app names an attachment only
@@ -23,6 +28,7 @@ final class UncitedFiles {
     private final MediaFiles files;
     private final Predicate<Citation> isShown;
     private Predicate<MediaId> mayLackCitations = _ -> false;
+    private BooleanSupplier isCatchingUp = () -> true;
 
     UncitedFiles(KeyValueStore store, CitationIndex index, MediaFiles files, Predicate<Citation> isShown) {
         this.store = store;
@@ -31,8 +37,10 @@ final class UncitedFiles {
         this.isShown = isShown;
     }
 
-    void setRecoveryCheck(Predicate<MediaId> check) {
+    /** See {@link MediaService#setRecoveryCheck}. */
+    void setRecoveryCheck(Predicate<MediaId> check, BooleanSupplier catchUpCheck) {
         mayLackCitations = check;
+        isCatchingUp = catchUpCheck;
     }
 
     /** Returns whether the file is a local user's upload that, as far as this disk knows, no event has ever cited. */
@@ -40,21 +48,31 @@ final class UncitedFiles {
         return isUpload(id) && store.get(createKey(Table.CITED_UPLOADS, id)) == null && !index.hasVerifiedCitation(id);
     }
 
-    /** Returns whether this server supplies the file to whoever names it. It is pending while a lost event may cite it. */
+    /** Returns whether this server supplies the file to whoever names it. After a data loss, only a denial awaits unreachable servers. */
     Status getUploadStatus(MediaId id) {
         byte[] usage = store.get(createKey(Table.CITED_UPLOADS, id));
         if (Arrays.equals(usage, CITED_IN_CLEARTEXT)) {
             return Status.UNAVAILABLE;
         }
-        boolean isServed = isUncitedUpload(id)
-                || (usage != null
-                        && isUpload(id)
-                        && index.listCitationsAfter(id, null, MAX_EXAMINED_CITATIONS).stream()
-                                .anyMatch(citation -> index.isVerified(citation) && isShown.test(citation)));
-        if (mayLackCitations.test(id) && (isServed || (usage == null && !isUpload(id)))) {
-            return Status.PENDING;
+        if (isUncitedUpload(id)
+                || (usage != null && isUpload(id) && streamShownCitations(id).anyMatch(index::isVerified))) {
+            return mayLackCitations.test(id) && isCatchingUp.getAsBoolean() ? Status.PENDING : Status.AVAILABLE;
         }
-        return isServed ? Status.AVAILABLE : Status.UNAVAILABLE;
+        return !isUpload(id) && usage == null && mayLackCitations.test(id) ? Status.PENDING : Status.UNAVAILABLE;
+    }
+
+    /** Returns whether a citation, or its end, has ended the right to an upload by its ID. The loss of the file does not. */
+    boolean hasRightEnded(MediaId id) {
+        byte[] usage = store.get(createKey(Table.CITED_UPLOADS, id));
+        return Arrays.equals(usage, CITED_IN_CLEARTEXT)
+                || (usage != null
+                        && !mayLackCitations.test(id)
+                        && streamShownCitations(id).noneMatch(index::isVerified));
+    }
+
+    private Stream<Citation> streamShownCitations(MediaId id) {
+        return index.listCitationsAfter(id, null, MAX_EXAMINED_CITATIONS).stream()
+                .filter(isShown);
     }
 
     /** Call it for each verified citation. */
@@ -73,33 +91,39 @@ final class UncitedFiles {
         revokeGrant(id);
     }
 
-    /** Returns whether another server has supplied the file for its ID. */
-    private boolean hasGrant(MediaId id) {
-        return store.get(createKey(Table.FILE_GRANTS, id)) != null;
+    /** Ends the right to an upload by its ID for good, as a cleartext citation does. */
+    void endRight(MediaId id) {
+        store.put(createKey(Table.CITED_UPLOADS, id), CITED_IN_CLEARTEXT);
     }
 
-    /** The redaction of a citation would not reach a grant, so a cited file gets none. */
-    void recordGrant(MediaId id) {
+    /** Records that the file was supplied for its ID. The redaction of a citation would not reach a grant, so a cited file gets none. */
+    void recordGrant(MediaId id, String originName) {
         if (!index.hasVerifiedCitation(id)) {
-            store.put(createKey(Table.FILE_GRANTS, id), new byte[0]);
+            store.put(createKey(Table.FILE_GRANTS, id), originName.getBytes(UTF_8));
         }
     }
 
-    /** Returns whether a cached copy needs no request. Any citation, verified or not, may have ended the right at the origin. */
-    boolean hasValidGrant(MediaId id) {
-        return hasGrant(id) && index.listCitationsAfter(id, null, 1).isEmpty();
+    /** Returns the server that has granted the right to a cached copy, or null. Any citation, verified or not, may have ended it. */
+    @Nullable
+    String findGrantor(MediaId id) {
+        byte[] name = store.get(createKey(Table.FILE_GRANTS, id));
+        return name == null || hasCitation(id) ? null : new String(name, UTF_8);
+    }
+
+    boolean hasCitation(MediaId id) {
+        return !index.listCitationsAfter(id, null, 1).isEmpty();
     }
 
     /** Returns whether the file had a grant. */
     boolean revokeGrant(MediaId id) {
-        boolean hadGrant = hasGrant(id);
+        boolean hadGrant = store.get(createKey(Table.FILE_GRANTS, id)) != null;
         if (hadGrant) {
             store.delete(createKey(Table.FILE_GRANTS, id));
         }
         return hadGrant;
     }
 
-    private boolean isUpload(MediaId id) {
+    boolean isUpload(MediaId id) {
         return files.findUploader(id) != null && !files.isRetained(id);
     }
 

@@ -40,6 +40,9 @@ final class HostedLog {
     private final KeyValueStore store;
     private long byteCount;
 
+    /** The part of {@link #byteCount} that the chunks of uploads take. */
+    private long uploadBytes;
+
     /** Orders two copies of the log on one lineage of this disk. Data format 7 stored none. */
     private long writeCount;
 
@@ -63,8 +66,11 @@ final class HostedLog {
             log.byteCount = reader.readVarlong();
             log.writeCount = reader.getRemaining() > 0 ? reader.readVarlong() : 0;
             log.isUnchangedSinceRestore = reader.getRemaining() > 0 && reader.readBoolean();
+            log.uploadBytes = reader.getRemaining() > 0 ? reader.readVarlong() : -1;
             return logs.add(log);
         });
+        // Data format 7 stored no subtotal.
+        logs.stream().filter(log -> log.uploadBytes < 0).forEach(HostedLog::countUploadBytes);
         return logs;
     }
 
@@ -79,6 +85,19 @@ final class HostedLog {
 
     long getByteCount() {
         return byteCount;
+    }
+
+    /** Returns the size of the upload chunks if {@code isUpload}, and else that of the other records. */
+    long getByteCount(boolean isUpload) {
+        return isUpload ? uploadBytes : byteCount - uploadBytes;
+    }
+
+    private void countUploadBytes() {
+        uploadBytes = 0;
+        store.scan(createKey(DIGESTS, RecordId.FIRST_UPLOAD_CHUNK), createKey(DIGESTS, RecordId.END), (_, value) -> {
+            uploadBytes += ByteReader.getInt(value, Long.BYTES);
+            return true;
+        });
     }
 
     long getWriteCount() {
@@ -165,8 +184,15 @@ final class HostedLog {
         return growth;
     }
 
+    /** Returns the part of {@link #computeGrowth} that is due to the chunks of uploads. */
+    long computeUploadGrowth(List<LogMessage.Update> updates) {
+        return computeGrowth(
+                updates.stream().filter(update -> update.id().isUploadChunk()).toList());
+    }
+
     /** {@code growth} is the result of {@link #computeGrowth}. */
     void applyUpdates(List<LogMessage.Update> updates, long growth) {
+        uploadBytes += computeUploadGrowth(updates);
         for (LogMessage.Update update : updates) {
             if (update.sealed().length == 0) {
                 store.delete(createKey(DIGESTS, update.id()));
@@ -200,6 +226,7 @@ final class HostedLog {
                             .writeVarint(byteCount)
                             .writeVarint(writeCount)
                             .writeBoolean(isUnchangedSinceRestore)
+                            .writeVarint(uploadBytes)
                             .toByteArray());
         }
     }

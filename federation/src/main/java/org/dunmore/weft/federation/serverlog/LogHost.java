@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.serverlog.LogQuota;
 import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -17,10 +19,9 @@ import org.dunmore.weft.federation.wire.Message;
 
 /** Stores the logs of other servers, within quotas, and serves each to its owner only. */
 public final class LogHost {
-    static final long MAX_LOG_BYTES = 256L << 20;
+    /** All owners together may store this much, however small the pool is. */
+    private static final long MIN_TOTAL_BYTES = 2L << 30;
 
-    private static final long MAX_BYTES_PER_OWNER = 2 * MAX_LOG_BYTES;
-    private static final long MAX_TOTAL_BYTES = 2L << 30;
     private static final int MAX_OWNER_COUNT = 32;
 
     private static final int REQUEST_COST = 100;
@@ -34,6 +35,7 @@ public final class LogHost {
     private final BooleanSupplier storageAvailable;
     private final List<HostedLog> logs;
     private final Map<String, Long> servedBytesByOwner = new HashMap<>();
+    private LongSupplier poolBytes = () -> LogQuota.MIN_BYTES;
     private long dayNumber;
 
     public LogHost(NodeContext context, BooleanSupplier storageAvailable) {
@@ -41,6 +43,11 @@ public final class LogHost {
         this.storageAvailable = storageAvailable;
         logs = HostedLog.loadLogs(context.store());
         logs.forEach(log -> log.revision = context.store().createUniqueNumber());
+    }
+
+    /** Sets the part of this disk that is offered to all owners together: once for uploads, and once for other records. */
+    public void setPoolSize(LongSupplier bytes) {
+        poolBytes = bytes;
     }
 
     /** Names the peer's logs, because it may have lost the list of its replicas. */
@@ -81,7 +88,8 @@ public final class LogHost {
                 yield REQUEST_COST + (long) RECORD_COST * records.records().size();
             }
             case LogMessage.Write write -> {
-                LogMessage.Written written = new LogMessage.Written(applyWrite(ownerName, write));
+                LogMessage.Written written =
+                        new LogMessage.Written(applyWrite(ownerName, write), computeQuota(ownerName));
                 context.scheduler().runAfterSync(() -> responder.accept(written));
                 yield REQUEST_COST
                         + write.updates().stream()
@@ -110,7 +118,12 @@ public final class LogHost {
     long applyWrite(String ownerName, LogMessage.Write write) {
         HostedLog log = openLog(ownerName, write.logId());
         long growth = log.computeGrowth(write.updates());
-        if (log.revision == write.expectedRevision() && (growth <= 0 || permitsGrowth(log, growth))) {
+        long uploadGrowth = log.computeUploadGrowth(write.updates());
+        if (log.revision == write.expectedRevision()
+                && (growth <= 0
+                        || (permitsLog(log)
+                                && permitsGrowth(log, false, growth - uploadGrowth)
+                                && permitsGrowth(log, true, uploadGrowth)))) {
             log.applyUpdates(write.updates(), growth);
             log.revision = write.newRevision();
             if (!logs.contains(log)) {
@@ -121,14 +134,38 @@ public final class LogHost {
         return log.revision;
     }
 
-    private boolean permitsGrowth(HostedLog log, long growth) {
-        Map<String, Long> bytesByOwner = getBytesByOwner();
+    private boolean permitsLog(HostedLog log) {
+        long logCount = streamLogs(log.ownerName).count();
         return storageAvailable.getAsBoolean()
-                && log.getByteCount() + growth <= MAX_LOG_BYTES
-                && bytesByOwner.merge(log.ownerName, growth, Long::sum) <= MAX_BYTES_PER_OWNER
-                && bytesByOwner.size() <= MAX_OWNER_COUNT
-                && bytesByOwner.values().stream().mapToLong(Long::longValue).sum() <= MAX_TOTAL_BYTES
-                && (logs.contains(log) || streamLogs(log.ownerName).count() < LogMessage.LogList.MAX_LOG_COUNT);
+                && (logCount > 0 || getBytesByOwner().size() < MAX_OWNER_COUNT)
+                && (logs.contains(log) || logCount < LogMessage.LogList.MAX_LOG_COUNT);
+    }
+
+    /** The limits exceed those of {@link #computeQuota}, because a refusal also costs an honest owner the copy of its accounts. */
+    private boolean permitsGrowth(HostedLog log, boolean isUpload, long growth) {
+        long maxLogBytes = Math.max(LogQuota.MIN_BYTES, poolBytes.getAsLong());
+        return growth <= 0
+                || (log.getByteCount(isUpload) + growth <= maxLogBytes
+                        && sumBytes(streamLogs(log.ownerName), isUpload) + growth <= 2 * maxLogBytes
+                        && sumBytes(logs.stream(), isUpload) + growth <= Math.max(MIN_TOTAL_BYTES, 2 * maxLogBytes));
+    }
+
+    /** The quota for uploads always covers the stored ones, by the owner's upper bound, so that no other owner displaces them. */
+    private LogMessage.Quota computeQuota(String ownerName) {
+        return new LogMessage.Quota(
+                Math.max(LogQuota.MIN_BYTES, computeShare(ownerName, false)),
+                Math.max(sumBytes(streamLogs(ownerName), true) * 6 / 5, computeShare(ownerName, true)));
+    }
+
+    /** Returns half of what the other owners leave of the pool, which may be negative. */
+    private long computeShare(String ownerName, boolean isUpload) {
+        return (poolBytes.getAsLong()
+                        - sumBytes(logs.stream().filter(log -> !log.ownerName.equals(ownerName)), isUpload))
+                / 2;
+    }
+
+    private static long sumBytes(Stream<HostedLog> selectedLogs, boolean isUpload) {
+        return selectedLogs.mapToLong(log -> log.getByteCount(isUpload)).sum();
     }
 
     private HostedLog openLog(String ownerName, long logId) {
@@ -136,8 +173,11 @@ public final class LogHost {
     }
 
     LogMessage.LogList listLogs(String ownerName) {
-        return new LogMessage.LogList(streamLogs(ownerName)
-                .collect(Collectors.toMap(log -> log.logId, log -> log.revision, (first, _) -> first, TreeMap::new)));
+        return new LogMessage.LogList(
+                streamLogs(ownerName)
+                        .collect(Collectors.toMap(
+                                log -> log.logId, log -> log.revision, (first, _) -> first, TreeMap::new)),
+                computeQuota(ownerName));
     }
 
     private Stream<HostedLog> streamLogs(String ownerName) {

@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.serverlog.LogCipher;
@@ -32,6 +33,7 @@ final class LogReconciler {
     private final ReplicatedStore store;
     private final LogCipher cipher;
     private final boolean writable;
+    private final BooleanSupplier sendsUploads;
 
     /** The replica's digests of the compared records that have yet to be merged. */
     private final NavigableMap<RecordId, Long> unfetchedDigests = new TreeMap<>();
@@ -46,9 +48,18 @@ final class LogReconciler {
     private RecordId requestedEndId = RecordId.HEADER;
     private boolean invalid;
     private boolean omittedObsoleteIds;
+    private boolean omittedUploads;
 
-    /** Unless {@code writable}, it only merges. {@code cipher} may then be that of a previous key. */
-    LogReconciler(ReplicatedStore store, LogCipher cipher, long revision, boolean writable) {
+    /** The {@link RecordId#high} of the last upload whose chunk the merge has discarded. Its other chunks need no fetch. */
+    private long discardedUploadPrefix;
+
+    /**
+     * Unless {@code writable}, it only merges. {@code cipher} may then be that of a previous key. While {@code sendsUploads}
+     * is false, it deletes the chunks of uploads, but adds none.
+     */
+    LogReconciler(
+            ReplicatedStore store, LogCipher cipher, long revision, boolean writable, BooleanSupplier sendsUploads) {
+        this.sendsUploads = sendsUploads;
         this.store = store;
         this.cipher = cipher;
         this.revision = revision;
@@ -69,7 +80,9 @@ final class LogReconciler {
 
     /** Returns whether a new instance must compare the log again. */
     boolean isInvalid() {
-        return invalid || (omittedObsoleteIds && obsoleteIds.isEmpty());
+        return invalid
+                || (omittedObsoleteIds && obsoleteIds.isEmpty())
+                || (omittedUploads && sendsUploads.getAsBoolean());
     }
 
     /** Returns the ID below which every record of the replica has been merged. */
@@ -101,7 +114,12 @@ final class LogReconciler {
 
     void handleChange(RecordId id) {
         if (writable && !invalid && id.isBefore(requestedEndId)) {
-            unsentIds.add(id);
+            if (!id.isUploadChunk() || sendsUploads.getAsBoolean() || store.findDigest(id) == null) {
+                unsentIds.add(id);
+            } else {
+                unsentIds.remove(id);
+                omittedUploads = true;
+            }
             obsoleteIds.remove(id);
             invalid = unsentIds.size() > MAX_PENDING_COUNT;
         }
@@ -171,6 +189,9 @@ final class LogReconciler {
             if (isCurrent(entry.getKey(), entry.getValue())) {
                 recordHeld(entry.getKey());
                 entries.remove();
+            } else if (entry.getKey().isUploadChunk() && entry.getKey().high() == discardedUploadPrefix) {
+                handleChange(entry.getKey());
+                entries.remove();
             } else {
                 ids.add(entry.getKey());
             }
@@ -192,6 +213,9 @@ final class LogReconciler {
                     : cipher.openRecord(id, response.records().get(index));
             if (record != null) {
                 merger.accept(record);
+                if (id.isUploadChunk() && !store.hasRecord(record.key())) {
+                    discardedUploadPrefix = id.high();
+                }
             }
             if (isCurrent(id, requireNonNull(unfetchedDigests.remove(id)))) {
                 recordHeld(id);
@@ -218,9 +242,11 @@ final class LogReconciler {
                 omittedObsoleteIds = true;
             }
         }
+        // No chunk of an upload replaces a record, so an erasure does not wait for those.
         while (mayDelete
-                && isMerged()
-                && unsentIds.isEmpty()
+                && !isInvalid()
+                && getMergedEndId().isUploadChunk()
+                && unsentIds.lower(RecordId.FIRST_UPLOAD_CHUNK) == null
                 && hasObsoleteRecords()
                 && updates.size() < LogMessage.MAX_RECORD_COUNT) {
             updates.add(new LogMessage.Update(obsoleteIds.removeFirst(), 0, new byte[0]));

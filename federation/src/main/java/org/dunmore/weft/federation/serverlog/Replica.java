@@ -11,6 +11,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.serverlog.LogCipher;
+import org.dunmore.weft.core.serverlog.LogIndex;
+import org.dunmore.weft.core.serverlog.LogQuota;
 import org.dunmore.weft.core.serverlog.LogRecord;
 import org.dunmore.weft.core.serverlog.PreviousLogs;
 import org.dunmore.weft.core.serverlog.RecordId;
@@ -43,6 +45,9 @@ final class Replica {
     private static final int MAX_TRANSFER_FACTOR = 8;
 
     private static final int FREE_TRANSFER_COUNT = 4096;
+
+    /** A release before 0.5.0 has one quota for all records. It gets uploads while the whole log has at most this size. */
+    private static final long SHARED_QUOTA_UPLOAD_BYTES = 160L << 20;
 
     /** What a replica needs from the log. */
     interface Owner {
@@ -79,6 +84,9 @@ final class Replica {
 
     /** A write whose connection ended before the response. */
     private LogMessage.@Nullable Write unconfirmedWrite;
+
+    /** Null until the first contact in this run, and for a release before 0.5.0. */
+    private LogMessage.@Nullable Quota quota;
 
     private boolean selected;
     private boolean checkDue = true;
@@ -173,7 +181,34 @@ final class Replica {
         return heldLogAtFirstContact && !uploadsMerged && peer.isConnected() && !hasFailed();
     }
 
-    boolean usesMeteredLink() {
+    /** Returns the quota for the records other than the chunks of uploads. */
+    long getRecordQuota() {
+        return quota == null ? LogQuota.MIN_BYTES : quota.recordBytes();
+    }
+
+    /** Returns by how much the chunks of uploads may grow until the log has {@code percent} of the peer's limit for them. */
+    long getFreeUploadBytes(int percent) {
+        LogIndex index = context.store().getIndex();
+        if (usesMeteredLink()) {
+            return -1;
+        }
+        return quota == null
+                ? SHARED_QUOTA_UPLOAD_BYTES / 100 * percent - index.getByteCount()
+                : quota.uploadBytes() / 100 * percent - index.getUploadBytes();
+    }
+
+    /** Returns whether the peer is selected, and has space for all uploads in the log. */
+    boolean acceptsUploads() {
+        return selected && getFreeUploadBytes(100) >= 0;
+    }
+
+    /** Returns whether the comparison with the peer has ended, so that it lacks only recent changes. */
+    boolean isCompared() {
+        LogReconciler reconciler = reconcilers.get(ownLogId);
+        return reconciler != null && reconciler.isMerged();
+    }
+
+    private boolean usesMeteredLink() {
         return peer.isShared() && (context.settings().metered() || peer.isMetered());
     }
 
@@ -280,6 +315,7 @@ final class Replica {
         channel.finishRequest(0);
         chargeTransfer(request instanceof LogMessage.Drop ? 1 : 0);
         listedConnection = connection;
+        quota = list.quota();
         checkDue = false;
         listedRevisions.clear();
         listedRevisions.putAll(list.revisions());
@@ -292,6 +328,13 @@ final class Replica {
             unconfirmedWrite = null;
         }
         reconcilers.forEach((logId, reconciler) -> reconciler.checkRevision(getListedRevision(logId)));
+        if (selected
+                && listedRevisions.isEmpty()
+                && !hasFailed()
+                && getRecordQuota() < context.store().getIndex().getBytesWithoutUploads()) {
+            // It would refuse the log after it had received most of it.
+            recordRefusal();
+        }
     }
 
     private void finishRequest(LogMessage.Response response) {
@@ -322,7 +365,10 @@ final class Replica {
                 }
             }
             case LogMessage.Write write
-            when response instanceof LogMessage.Written written -> finishWrite(write, written.revision());
+            when response instanceof LogMessage.Written written -> {
+                quota = written.quota();
+                finishWrite(write, written.revision());
+            }
             case null, default ->
                 throw new MalformedDataException(response.getClass().getSimpleName() + " answers no request");
         }
@@ -344,9 +390,13 @@ final class Replica {
             syncedMillis = nextWriteMillis > channel.getSentMillis() ? channel.getSentMillis() : syncedMillis;
             recordProgress(write.updates().size());
         } else if (revision == write.expectedRevision()) {
-            LOG.warn("Replica {} has no space for the server log", peer.getName());
-            recordFailure(REFUSAL_PAUSE_MILLIS);
+            recordRefusal();
         }
+    }
+
+    private void recordRefusal() {
+        LOG.warn("Replica {} has no space for the server log", peer.getName());
+        recordFailure(REFUSAL_PAUSE_MILLIS);
     }
 
     private boolean acceptRevision(long logId, long revision) {
@@ -415,10 +465,21 @@ final class Replica {
                 return null;
             }
             reconcilers.put(
-                    logId, new LogReconciler(context.store(), cipher, getListedRevision(logId), isWritable(logId)));
+                    logId,
+                    new LogReconciler(
+                            context.store(),
+                            cipher,
+                            getListedRevision(logId),
+                            isWritable(logId),
+                            this::acceptsUploads));
         }
         LogReconciler reconciler = getReconciler(logId);
-        LogMessage.Request request = owner.mayFetch(peer) ? reconciler.createFetch(channel.getBatchBytes()) : null;
+        // The return of uploads can take hours, so it delays no write.
+        LogMessage.Request request =
+                !wroteLast && reconciler.getMergedEndId().isUploadChunk() ? createWrite(reconciler) : null;
+        if (request == null && owner.mayFetch(peer)) {
+            request = reconciler.createFetch(channel.getBatchBytes());
+        }
         // Writes and comparisons alternate, so that neither starves the other.
         if (request == null && !wroteLast) {
             request = createWrite(reconciler);

@@ -139,12 +139,10 @@ final class ReplicaSelector {
                 : selection.stream().filter(Peer::isShared).count() < MAX_REMOTE_COUNT;
     }
 
-    /** Every peer would refuse a log above the quota, after it had received most of it. */
     private boolean admitCandidate(Peer peer, Set<Peer> incumbents) {
         return incumbents.contains(peer)
-                || ((incumbents.isEmpty() || context.store().getIndex().getByteCount() <= LogHost.MAX_LOG_BYTES)
-                        && (peer.isConnected()
-                                || dialBudget.tryAcquire(context.scheduler().getNow())));
+                || peer.isConnected()
+                || dialBudget.tryAcquire(context.scheduler().getNow());
     }
 
     private boolean isMeteredRemote(Peer peer) {

@@ -10,22 +10,22 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.serverlog.LogQuota;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.PackCodec;
 
-/** Keeps the events of the rooms that have no other server in the server log, as chunks. */
+/** Keeps the events of the rooms that no other live server holds in the server log, as chunks. */
 final class RoomArchive {
-    /** No further events are archived beyond this size of the log. The rest of a replica's quota is for the other rows. */
-    static final long MAX_LOG_BYTES = LogHost.MAX_LOG_BYTES * 3 / 4;
-
     private static final long APPEND_DELAY_MILLIS = 500;
     private static final long STORAGE_POLL_MILLIS = 5000;
     private static final int TARGET_EVENT_COUNT = 256;
@@ -39,6 +39,7 @@ final class RoomArchive {
     private final NodeContext context;
     private final BooleanSupplier storageAvailable;
     private final Consumer<RoomId> importListener;
+    private final AbsentServers absentServers;
     private final ChunkIndex index;
     private final ChunkImporter importer;
     private final Alarm alarm;
@@ -54,11 +55,13 @@ final class RoomArchive {
     RoomArchive(
             NodeContext context,
             BooleanSupplier storageAvailable,
+            Directory directory,
             Replicator replicator,
             Consumer<RoomId> importListener) {
         this.context = context;
         this.storageAvailable = storageAvailable;
         this.importListener = importListener;
+        absentServers = new AbsentServers(context.scheduler(), directory);
         index = new ChunkIndex(context.store());
         importer = new ChunkImporter(context, index, replicator, this::handleImported);
         alarm = new Alarm(context.scheduler(), this::runSteps);
@@ -81,6 +84,16 @@ final class RoomArchive {
         if (index.findNextReturned(null) != null) {
             importer.requestPass();
             alarm.wakeNow();
+        }
+    }
+
+    /** Adds the rooms that have lost their last other holder. With {@code hasQuotaGrown}, also those that did not fit. */
+    void reviewRooms(boolean hasQuotaGrown) {
+        if (absentServers.detectNewAbsence()) {
+            context.rooms().getRooms().stream().filter(this::needsArchive).forEach(this::handleAppended);
+        }
+        if (hasQuotaGrown) {
+            unarchivedRoomIds.stream().map(this::getRoom).forEach(this::handleAppended);
         }
     }
 
@@ -212,7 +225,9 @@ final class RoomArchive {
         if (startPosition == room.getLength()) {
             return;
         }
-        if (context.store().getIndex().getByteCount() > MAX_LOG_BYTES) {
+        LogQuota quota = context.store().getIndex().getQuota();
+        String account = getAccount(room.getEvent(startPosition).getSender());
+        if (!quota.hasSpace(account)) {
             unarchivedRoomIds.add(room.getId());
             return;
         }
@@ -220,7 +235,8 @@ final class RoomArchive {
             // After a loss, the tombstone would discard the chunks of this copy.
             context.rooms().deleteTombstone(room.getId());
         }
-        if (writeChunk(room, startPosition, room.getLength()) < room.getLength()) {
+        quota.chargeWrites(account, () -> writeChunk(room, startPosition, room.getLength()));
+        if (index.getEndPosition(room) < room.getLength()) {
             appendedRoomIds.add(room.getId());
             return;
         }
@@ -245,10 +261,18 @@ final class RoomArchive {
         return result.endPosition();
     }
 
-    /** Returns whether this server has written in {@code room}, and no other server is joined to it. */
+    /** Returns whether this server has written in {@code room}, and each other joined server is absent. */
     private boolean needsArchive(Room room) {
-        return room.getServers().getJoinedServers().stream().allMatch(context.getServerName()::equals)
+        return room.getServers().getJoinedServers().stream()
+                        .allMatch(name -> name.equals(context.getServerName()) || absentServers.containsName(name))
                 && room.getServers().findLatestBranch(context.getServerName()) != null;
+    }
+
+    /** Another server can create any number of users, so they share its account. */
+    private String getAccount(String senderId) {
+        return Identifiers.isUserOfServer(senderId, context.getServerName())
+                ? senderId
+                : Identifiers.getServerName(senderId);
     }
 
     private static boolean isSmall(RoomChunk chunk) {

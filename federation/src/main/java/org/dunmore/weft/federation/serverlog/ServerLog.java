@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -116,7 +117,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         roomServers = new RoomServerSet(context, this::handlePeerChanged);
         recoveryKeys = new RecoveryKeys(store, () -> handleChange(RecordId.HEADER));
         lockedLogs = new LockedLogs(context, recovery::suspectLoss);
-        archive = new RoomArchive(context, peers::isStorageAvailable, replicator, this::detectReturnedEvents);
+        archive = new RoomArchive(
+                context, peers::isStorageAvailable, peers.getDirectory(), replicator, this::detectReturnedEvents);
         uploadBudget = new UploadBudget(context, replicas.values(), replicator::getLastBulkMillis);
         lastSource = peers.getDirectory().getPeer(context.getServerName());
         alarm = new Alarm(scheduler, this::advanceLog);
@@ -166,7 +168,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                         .map(replica -> new ServerLogStatus.ReplicaStatus(
                                 replica.peer.getName(),
                                 replica.peer.isShared(),
-                                replica.isSynced() && archive.isIdle(),
+                                replica.isSynced() && archive.isIdle() && archive.getUnarchivedRoomCount() == 0,
                                 replica.getStalledMillis()))
                         .toList(),
                 store.hasRecoveryKey(),
@@ -396,6 +398,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             roomServers.storeChanges(recovery.findLossId() == null && !mayLackRows());
         }
         updateRoster();
+        archive.reviewRooms(updateQuota());
         lockedLogs.reviewLogs(
                 now - startMillis,
                 recovery.isLossSuspected(),
@@ -442,6 +445,15 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         selection.forEach(this::openReplica);
         replicas.forEach((peer, replica) -> replica.setSelected(selection.contains(peer)));
         recovery.setReplicas(selection);
+    }
+
+    /** Returns whether the quota has grown. The least one counts, so that no replica can make the log outgrow the others. */
+    private boolean updateQuota() {
+        OptionalLong quotaBytes = streamSelected()
+                .filter(replica -> !replica.hasFailed() && replica.getFirstContactMillis() != Scheduler.NEVER)
+                .mapToLong(Replica::getRecordQuota)
+                .min();
+        return quotaBytes.isPresent() && store.getIndex().getQuota().updateQuota(quotaBytes.getAsLong());
     }
 
     private void updateRoster() {

@@ -8,11 +8,8 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** The share of the server log, and of the links to its replicas, that uploads may take (docs/reference/server-log.md#uploads). */
 public final class UploadBudget {
-    /** An upload is added only if the log then stays within this size. */
-    private static final long ADMISSION_BYTES = LogHost.MAX_LOG_BYTES / 2;
-
-    /** Uploads are evicted beyond this size of the log, so that they displace no events. */
-    private static final long EVICTION_BYTES = (ADMISSION_BYTES + RoomArchive.MAX_LOG_BYTES) / 2;
+    /** Uploads are added up to this part of a replica's limit, so that small changes of the limit evict nothing. */
+    private static final int ADMISSION_PERCENT = 80;
 
     private static final int WINDOW_BYTES = 256 << 10;
     private static final long HEAL_PAUSE_MILLIS = 5000;
@@ -25,6 +22,7 @@ public final class UploadBudget {
     private final LongSupplier lastBulkMillis;
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
     private long unconfirmedBytes;
+    private LongSupplier maxLocalBytes = () -> Long.MAX_VALUE;
 
     UploadBudget(NodeContext context, Collection<Replica> replicas, LongSupplier lastBulkMillis) {
         this.context = context;
@@ -32,15 +30,23 @@ public final class UploadBudget {
         this.lastBulkMillis = lastBulkMillis;
     }
 
-    /** Returns whether a replica is reachable, and the links to all have capacity for further bytes. */
+    /** Sets how much of this disk the log's copies of uploads may take. */
+    public void setLocalLimit(LongSupplier bytes) {
+        maxLocalBytes = bytes;
+    }
+
+    /** Returns whether a replica that accepts uploads is reachable, and the links to all have capacity for further bytes. */
     public boolean mayAppend() {
         List<Replica> responding = replicas.stream()
-                .filter(replica -> replica.isSelected()
+                .filter(replica -> replica.acceptsUploads()
                         && !replica.peer.isUnreachable()
                         && replica.getStalledMillis() < STALL_TIMEOUT_MILLIS)
                 .toList();
+        if (responding.stream().anyMatch(Replica::isCompared)) {
+            // A new replica can take hours to receive the whole log.
+            responding = responding.stream().filter(Replica::isCompared).toList();
+        }
         if (responding.isEmpty()
-                || usesMeteredLink()
                 || lastBulkMillis.getAsLong() > context.scheduler().getNow() - HEAL_PAUSE_MILLIS) {
             return false;
         }
@@ -55,20 +61,29 @@ public final class UploadBudget {
         lastAppendMillis = context.scheduler().getNow();
     }
 
-    public boolean hasSpace(long byteCount) {
-        return context.store().getIndex().getByteCount() + byteCount <= ADMISSION_BYTES;
+    /** Returns how many more bytes of uploads both this disk and the replica with the most space take. It may be negative. */
+    public long getFreeBytes() {
+        return Math.min(
+                maxLocalBytes.getAsLong() - context.store().getIndex().getUploadBytes(),
+                replicas.stream()
+                        .filter(replica -> replica.isSelected() && replica.getFirstContactMillis() != Scheduler.NEVER)
+                        .mapToLong(replica -> replica.getFreeUploadBytes(ADMISSION_PERCENT))
+                        .max()
+                        .orElse(-1));
     }
 
+    /** Returns whether every selected replica has reported too little space for the uploads in the log. */
     public boolean requiresEviction() {
-        return context.store().getIndex().getByteCount() > EVICTION_BYTES || usesMeteredLink();
+        List<Replica> selected = replicas.stream().filter(Replica::isSelected).toList();
+        return !selected.isEmpty()
+                && !areUploadsReturning()
+                && selected.stream()
+                        .allMatch(replica ->
+                                replica.getFirstContactMillis() != Scheduler.NEVER && !replica.acceptsUploads());
     }
 
     /** Returns whether a connected replica may hold chunks of uploads that this run has yet to fetch. */
     public boolean areUploadsReturning() {
         return replicas.stream().anyMatch(Replica::isReturningUploads);
-    }
-
-    private boolean usesMeteredLink() {
-        return replicas.stream().anyMatch(replica -> replica.isSelected() && replica.usesMeteredLink());
     }
 }

@@ -9,6 +9,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.serverlog.LogCipher;
 import org.dunmore.weft.core.serverlog.RecordId;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of a {@link LogMessage}: a type byte, then its fields. */
 final class LogCodec {
@@ -18,10 +19,12 @@ final class LogCodec {
         switch (message) {
             case LogMessage.ListLogs _ -> out.writeByte(88);
             case LogMessage.LogList m ->
-                out.writeByte(89)
-                        .writeList(
-                                m.revisions().entrySet(),
-                                (log, w) -> w.writeLong(log.getKey()).writeLong(log.getValue()));
+                writeQuota(
+                        m.quota(),
+                        out.writeByte(89)
+                                .writeList(
+                                        m.revisions().entrySet(),
+                                        (log, w) -> w.writeLong(log.getKey()).writeLong(log.getValue())));
             case LogMessage.Compare m ->
                 m.startId()
                         .write(out.writeByte(90).writeLong(m.logId()))
@@ -55,7 +58,7 @@ final class LogCodec {
                                         .write(w)
                                         .writeLong(update.digest())
                                         .writeSizedBytes(update.sealed()));
-            case LogMessage.Written m -> out.writeByte(95).writeLong(m.revision());
+            case LogMessage.Written m -> writeQuota(m.quota(), out.writeByte(95).writeLong(m.revision()));
             case LogMessage.Drop m -> out.writeByte(96).writeLong(m.logId()).writeLong(m.revision());
         }
     }
@@ -65,7 +68,8 @@ final class LogCodec {
             case 88 -> new LogMessage.ListLogs();
             case 89 ->
                 new LogMessage.LogList(
-                        readMap(in, LogMessage.LogList.MAX_LOG_COUNT, "log count", ByteReader::readLong));
+                        readMap(in, LogMessage.LogList.MAX_LOG_COUNT, "log count", ByteReader::readLong),
+                        readQuota(in));
             case 90 ->
                 new LogMessage.Compare(
                         in.readLong(),
@@ -90,10 +94,21 @@ final class LogCodec {
                         in.readLong(),
                         readRecordList(
                                 in, r -> new LogMessage.Update(RecordId.read(r), r.readLong(), readSealedRecord(r))));
-            case 95 -> new LogMessage.Written(in.readLong());
+            case 95 -> new LogMessage.Written(in.readLong(), readQuota(in));
             case 96 -> new LogMessage.Drop(in.readLong(), in.readLong());
             default -> throw new IllegalArgumentException("type " + type + " is not a server log message");
         };
+    }
+
+    private static void writeQuota(LogMessage.@Nullable Quota quota, ByteWriter out) {
+        if (quota != null) {
+            out.writeVarint(quota.recordBytes()).writeVarint(quota.uploadBytes());
+        }
+    }
+
+    private static LogMessage.@Nullable Quota readQuota(ByteReader in) {
+        long recordBytes = in.getRemaining() == 0 ? 0 : in.readVarlong();
+        return recordBytes == 0 ? null : new LogMessage.Quota(recordBytes, in.readVarlong());
     }
 
     private static <K extends Comparable<K>> NavigableMap<K, Long> readMap(

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import org.dunmore.weft.core.serverlog.RecordId;
+import org.jspecify.annotations.Nullable;
 
 /** A message between the owner of a server log and a replica. Each request has one response. docs/spec/server-log.md defines them. */
 public sealed interface LogMessage {
@@ -28,9 +29,21 @@ public sealed interface LogMessage {
     /** Asks for a {@link LogList}. */
     record ListLogs() implements Request {}
 
+    /**
+     * The sizes to which a replica lets the receiver's log grow. Releases before 0.5.0 send none.
+     *
+     * @param recordBytes above 0, for the records other than the chunks of uploads
+     */
+    record Quota(long recordBytes, long uploadBytes) {}
+
     /** The revision of each of the receiver's logs that the sender holds, by log ID. Also sent on each new connection. */
-    record LogList(SortedMap<Long, Long> revisions) implements Response {
+    record LogList(
+            SortedMap<Long, Long> revisions, @Nullable Quota quota) implements Response {
         public static final int MAX_LOG_COUNT = 4;
+
+        public LogList(SortedMap<Long, Long> revisions) {
+            this(revisions, null);
+        }
     }
 
     /** The records from the end of the previous range up to but excluding {@code endId}, and the XOR of their digests. */
@@ -68,7 +81,11 @@ public sealed interface LogMessage {
     record Write(long logId, long expectedRevision, long newRevision, List<Update> updates) implements Request {}
 
     /** The revision that is on the replica's disk after a {@link Write}. It is unchanged if the replica has refused that. */
-    record Written(long revision) implements Response {}
+    record Written(long revision, @Nullable Quota quota) implements Response {
+        public Written(long revision) {
+            this(revision, null);
+        }
+    }
 
     /** Deletes a part of the log if that has {@code revision}. The response is a {@link LogList}. */
     record Drop(long logId, long revision) implements Request {}

@@ -59,6 +59,9 @@ public sealed interface MediaMessage {
     record Reply(int requestId, Status status, long progress, byte[] bytes) implements MediaMessage {
         public static final int MAX_BYTES = 132 << 10;
 
+        /** The progress of an unavailable reply by which the uploader's server ends the right to a file by its ID. */
+        public static final long RIGHT_ENDED = 1;
+
         public static Reply createUnavailable(int requestId) {
             return new Reply(requestId, Status.UNAVAILABLE, 0, new byte[0]);
         }

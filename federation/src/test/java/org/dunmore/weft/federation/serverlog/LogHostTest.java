@@ -65,6 +65,28 @@ class LogHostTest {
     }
 
     @Test
+    void uploadsAndOtherRecordsHaveSeparateQuotas() {
+        assertThat(fillLog("a.test", 1)).isEqualTo(256 * RECORDS_PER_MIB);
+
+        assertThat(writeUploads("a.test", 300)).isEqualTo(256);
+        assertThat(fillLog("a.test", 1)).isEqualTo(256 * RECORDS_PER_MIB);
+    }
+
+    @Test
+    void quotaFollowsThePoolAndCoversTheStoredUploads() {
+        host.setPoolSize(() -> 1L << 30);
+        assertThat(host.listLogs("a.test").quota()).isEqualTo(new LogMessage.Quota(512L << 20, 512L << 20));
+        assertThat(writeUploads("a.test", 400)).isEqualTo(400);
+        assertThat(host.listLogs("b.test").quota().uploadBytes()).isEqualTo(312L << 20);
+
+        host = new LogHost(context, () -> true);
+        host.setPoolSize(() -> 0);
+
+        assertThat(host.listLogs("a.test").quota()).isEqualTo(new LogMessage.Quota(256L << 20, 480L << 20));
+        assertThat(host.listLogs("b.test").quota()).isEqualTo(new LogMessage.Quota(256L << 20, 0));
+    }
+
+    @Test
     void fullDiskAcceptsADeletionButNoRecord() {
         assertThat(tryWrite("a.test", 1, 0, RECORD)).isTrue();
         storageAvailable = false;
@@ -144,9 +166,22 @@ class LogHostTest {
         return recordCount;
     }
 
+    /** Returns the accepted mebibytes. */
+    private long writeUploads(String ownerName, int mebibytes) {
+        return IntStream.range(0, mebibytes * RECORDS_PER_MIB)
+                        .filter(number -> tryWrite(
+                                ownerName, 1, new RecordId(RecordId.FIRST_UPLOAD_CHUNK.high(), number), RECORD))
+                        .count()
+                / RECORDS_PER_MIB;
+    }
+
     private boolean tryWrite(String ownerName, long logId, int recordNumber, byte[] sealed) {
+        return tryWrite(ownerName, logId, new RecordId(0, recordNumber), sealed);
+    }
+
+    private boolean tryWrite(String ownerName, long logId, RecordId id, byte[] sealed) {
         long revision = host.listLogs(ownerName).revisions().getOrDefault(logId, LogMessage.NO_REVISION);
-        List<LogMessage.Update> updates = List.of(new LogMessage.Update(new RecordId(0, recordNumber), 1, sealed));
+        List<LogMessage.Update> updates = List.of(new LogMessage.Update(id, 1, sealed));
         return host.applyWrite(ownerName, new LogMessage.Write(logId, revision, revision + 1, updates)) != revision;
     }
 

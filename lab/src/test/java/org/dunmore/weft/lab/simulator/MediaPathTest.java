@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.federation.media.MediaManifest;
+import org.dunmore.weft.federation.media.MediaReader;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage.PathQuery;
@@ -110,6 +113,23 @@ class MediaPathTest {
         var _ = openFile(simulation.getServer(readerIndex), id, 0);
 
         awaitFile(simulation.getServer(readerIndex), id, 10_000);
+    }
+
+    @Test
+    void uncitedUploadCrossesAChainOfMembersAndThenComesFromAMember() {
+        startServers(1, 0, 1, 2, 3);
+        fixture.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(2, 3));
+        fixture.getNetwork().cutGroups(simulation.selectServers(1), simulation.selectServers(3));
+        simulation.runFor(60_000);
+        fixture.awaitEvent(3, fixture.sendMessage(0));
+        MediaId id =
+                files.get(simulation.getServer(0)).addUpload(fixture.getUser(0).id(), FILE_BYTES);
+
+        assertThat(downloadById(3, id)).isPresent();
+
+        simulation.getServer(0).kill();
+        simulation.runFor(60_000);
+        assertThat(downloadById(2, id)).isPresent();
     }
 
     @Test
@@ -395,6 +415,21 @@ class MediaPathTest {
                 .openFile(id, fixture.getUser(server.getIndex()).id(), timeoutMillis));
         server.getProcess().runTask(() -> start.complete(null));
         return download;
+    }
+
+    /** Requests the upload {@code id} of server 0 once, with the default timeout. */
+    private Optional<MediaManifest> downloadById(int readerIndex, MediaId id) {
+        SimulatedServer reader = simulation.getServer(readerIndex);
+        CompletableFuture<Void> start = new CompletableFuture<>();
+        CompletableFuture<Optional<MediaManifest>> download = start.thenCompose(_ -> services.get(reader)
+                .openFile(
+                        simulation.getServer(0).getName(),
+                        id,
+                        new MediaReader(fixture.getUser(readerIndex).id(), null),
+                        20_000));
+        reader.getProcess().runTask(() -> start.complete(null));
+        simulation.runUntil(download::isDone, 21_000, () -> "the request has not ended");
+        return download.join();
     }
 
     private void awaitFile(SimulatedServer server, MediaId id, long timeoutMillis) {

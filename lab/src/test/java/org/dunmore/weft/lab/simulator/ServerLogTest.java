@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.serverlog.RecordId;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.serverlog.ServerLogStatus;
 import org.dunmore.weft.federation.serverlog.UploadBudget;
@@ -338,12 +340,13 @@ class ServerLogTest {
                 .allMatch(other -> new LogOwner(large, other).listHolders().size() >= 2);
     }
 
+    /** Events may fill 7/8 of the 256 MiB that every replica grants. */
     @Test
-    void fullLogTakesRowsButNoEvents() {
+    void logAtItsLimitForEventsStillTakesRows() {
         simulation.enableServerLogs();
         server.start();
-        int rowCount = 1600;
-        owner.putRows(0, rowCount, "x".repeat((191 << 20) / rowCount));
+        int rowCount = 1800;
+        owner.putRows(0, rowCount, "x".repeat((223 << 20) / rowCount));
         RoomId roomId = createRoom(1);
         simulation.runFor(2000);
         assertThat(owner.getLog().getStatus().unarchivedRoomCount()).isZero();
@@ -363,14 +366,97 @@ class ServerLogTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"127, true, false", "159, false, false", "161, false, true"})
-    void uploadsYieldBeforeTheLogIsFull(int mebibytes, boolean hasSpace, boolean requiresEviction) {
-        server.start();
+    @CsvSource({"true, 127, true, false", "true, 159, false, false", "true, 161, false, true", "false, 161, true, false"
+    })
+    void uploadsYieldToRowsOnlyOnReplicasOfAnEarlierRelease(
+            boolean isEarlierRelease, int mebibytes, boolean hasSpace, boolean requiresEviction) {
+        if (isEarlierRelease) {
+            others.forEach(other -> Fixture.rewriteMessages(other, ServerLogTest::removeQuota));
+        }
+        startServers();
 
         owner.putRows(0, 16 * mebibytes, "x".repeat(64 << 10));
 
-        assertThat(owner.getLog().getUploadBudget().hasSpace(100_000)).isEqualTo(hasSpace);
+        assertThat(owner.getLog().getUploadBudget().getFreeBytes() >= 100_000).isEqualTo(hasSpace);
         assertThat(owner.getLog().getUploadBudget().requiresEviction()).isEqualTo(requiresEviction);
+    }
+
+    @Test
+    void replicaWithoutSpaceGetsRowsButNoUploadsUntilItHasSpace() {
+        startServers();
+        SimulatedServer small = owner.listHolders().getFirst();
+        small.getNode().getLogHost().setPoolSize(() -> 0);
+        owner.putRows(1, 2, "announces the quota");
+        owner.awaitReplication(10_000);
+
+        server.getProcess()
+                .runTask(() -> server.getNode()
+                        .getReplicatedStore()
+                        .put(Table.UPLOAD_CHUNKS.createKey(1, 0), new byte[100_000]));
+        owner.putRows(2, 3, "x".repeat(10_000));
+        owner.awaitReplication(10_000);
+
+        assertThat(owner.getHostedBytes(small)).isBetween(10_000L, 20_000L);
+        assertThat(owner.listHolders())
+                .filteredOn(holder -> owner.getHostedBytes(holder) > 110_000)
+                .hasSize(2);
+        assertThat(owner.getLog().getUploadBudget().requiresEviction()).isFalse();
+        small.getNode().getLogHost().setPoolSize(() -> 1 << 20);
+        owner.putRows(1, 2, "announces the new quota");
+        simulation.runUntil(() -> owner.getHostedBytes(small) > 110_000, 10_000, () -> "the upload was not sent");
+    }
+
+    @Test
+    void rowsDoNotWaitForReturningUploads() {
+        startServers();
+        putUploadChunks(400);
+        owner.awaitReplication(60_000);
+        simulation.getNetwork().addLink(List.of(server), others, 256_000, 600, 0);
+        owner.restartServer(SimulatedServer::wipeDisk);
+        simulation.runFor(20_000);
+
+        owner.putRows(1, 2, "written during the return");
+        simulation.runFor(15_000);
+
+        assertThat(owner.getLog().getUploadBudget().areUploadsReturning()).isTrue();
+        assertThat(owner.getLog().getStatus().uncopiedCounts()).doesNotContainKey(Table.ACCOUNT_DATA);
+    }
+
+    @Test
+    void erasedUploadLeavesAnOutdatedReplicaWithoutBeingFetched() {
+        startServers();
+        putUploadChunks(400);
+        owner.awaitReplication(60_000);
+        SimulatedServer outdated = owner.listHolders().getFirst();
+        outdated.kill();
+        ReplicatedStore store = server.getNode().getReplicatedStore();
+        server.getProcess()
+                .runTask(() -> store.listKeys(Table.UPLOAD_CHUNKS.createKey()).forEach(store::delete));
+        List<byte[]> fetchedKeys = new ArrayList<>();
+        store.addListener(Table.UPLOAD_CHUNKS, key -> {
+            fetchedKeys.add(key);
+            store.delete(key);
+        });
+
+        outdated.start();
+        simulation.runUntil(() -> owner.getHostedBytes(outdated) < 10_000, 120_000, () -> "the upload has stayed");
+
+        assertThat(fetchedKeys).hasSizeBetween(1, 16);
+    }
+
+    @Test
+    void uploadsStayInTheLogWhileNoReplicaHasAnswered() {
+        startServers();
+        server.getProcess()
+                .runTask(() ->
+                        server.getNode().getReplicatedStore().put(Table.UPLOAD_CHUNKS.createKey(1, 0), new byte[1000]));
+        owner.awaitReplication(10_000);
+        others.forEach(SimulatedServer::kill);
+
+        owner.restartServer(_ -> {});
+        simulation.runFor(60_000);
+
+        assertThat(owner.getLog().getUploadBudget().requiresEviction()).isFalse();
     }
 
     @Test
@@ -470,6 +556,24 @@ class ServerLogTest {
         simulation.repeatAction(20_000, () -> others.forEach(server.getProcess()::resetConnections));
 
         owner.awaitReplication(600_000);
+    }
+
+    private void putUploadChunks(int chunkCount) {
+        server.getProcess()
+                .runTask(() -> IntStream.range(0, chunkCount)
+                        .forEach(number -> server.getNode()
+                                .getReplicatedStore()
+                                .put(Table.UPLOAD_CHUNKS.createKey(1, number), new byte[16 << 10])));
+    }
+
+    private static Message removeQuota(Message message) {
+        return switch (message) {
+            case Message.ServerLog(LogMessage.LogList list) ->
+                new Message.ServerLog(new LogMessage.LogList(list.revisions()));
+            case Message.ServerLog(LogMessage.Written written) ->
+                new Message.ServerLog(new LogMessage.Written(written.revision()));
+            default -> message;
+        };
     }
 
     private static Message rewriteResponse(String behavior, LogMessage response) {

@@ -2,12 +2,15 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
+import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A room that no other server holds is in the server log. */
 class SoleRoomCopyTest {
@@ -20,9 +23,6 @@ class SoleRoomCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a joined server with a revoked key counts as a holder",
-            withExceptions = AssertionFailedError.class)
     void roomWhoseOtherServerIsRevokedSurvivesAWipe() {
         Fixture fixture = Fixture.createFixture(simulation, 2);
         owner.putRows(0, 1, "account");
@@ -46,10 +46,67 @@ class SoleRoomCopyTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void silentRoomEntersTheLogOnceItsOtherServerIsRevokedOrUnreachableForADay(boolean isRevoked) {
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        owner.putRows(0, 1, "account");
+        owner.awaitReplication(60_000);
+        fixture.getServer(1).kill();
+        fixture.sendMessage(0);
+        simulation.runFor(600_000);
+        assertThat(countChunks()).isZero();
+
+        if (isRevoked) {
+            server.getProcess()
+                    .runTask(() -> server.getNode()
+                            .addRevocation(Identities.AUTHORITY.revokeKey(fixture.getServer(1)
+                                    .getIdentity()
+                                    .certificate()
+                                    .key())));
+        }
+        simulation.runFor(isRevoked ? 120_000 : 86_400_000);
+
+        assertThat(countChunks()).isPositive();
+    }
+
+    @Test
+    void largeRoomStopsAtItsShareAndContinuesWhenTheReplicasGrantMore() {
+        simulation.startServers();
+        simulation.runFor(10_000);
+        owner.putRows(0, 1, "account");
+        owner.awaitReplication(60_000);
+        server.getProcess().runTask(() -> {
+            ReplicatedStore store = server.getNode().getReplicatedStore();
+            byte[] value = new byte[64 << 10];
+            store.getIndex()
+                    .getQuota()
+                    .chargeWrites(
+                            simulation.getUser(0).id(),
+                            () -> IntStream.range(0, 16 * 193)
+                                    .forEach(number -> store.put(Table.ACCOUNT_DATA.createKey(number), value)));
+        });
+        simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
+        simulation.runUntil(
+                () -> owner.getLog().getStatus().unarchivedRoomCount() == 1,
+                2000,
+                () -> "the room has entered the log");
+
+        owner.listHolders().forEach(holder -> holder.getNode().getLogHost().setPoolSize(() -> 2L << 30));
+
+        simulation.runUntil(() -> countChunks() > 0, 20_000, () -> "the room has not entered the log");
+    }
+
+    private int countChunks() {
+        return server.getNode()
+                .getReplicatedStore()
+                .listKeys(Table.ROOM_CHUNKS.createKey())
+                .size();
+    }
+
     /** The rows stand for the chunks of one large room, which would take several times their size of heap. */
     @Test
     @Tag("slow")
-    @ExpectedToFail(value = "no room enters a log of over 192 MiB", withExceptions = AssertionFailedError.class)
     void smallRoomEntersALargeLog() {
         server.start();
         owner.putRows(0, 16 * 193, "x".repeat(64 << 10));

@@ -77,6 +77,7 @@ public final class AdminApi {
         ErasureEndpoints erasures = new ErasureEndpoints(context, rooms, purger);
         api.addRoute("POST", "/rooms/{roomId}/erase/{eventId}", erasures::eraseEvent);
         api.addRoute("POST", "/erasure_codes", erasures::acceptCode);
+        api.addAsyncRoute("POST", "/upload_erasures", erasures::eraseUploads);
         api.addAsyncRoute("POST", "/purges", _ -> erasures.purgeDisk());
 
         api.addAsyncRoute(

@@ -2,14 +2,19 @@ package org.dunmore.weft.server.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.ErasureCodes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -65,6 +70,28 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
         return Response.fromJson(Json.MAPPER
                 .createObjectNode()
                 .put("code", erased.getErasureProof() == null ? ErasureCodes.createCode(erased) : null));
+    }
+
+    CompletableFuture<Response> eraseUploads(Request request) {
+        JsonFields body = JsonFields.parseBody(request);
+        String userId = JsonFields.requireUserId("user_id", body.getString("user_id"));
+        if (!Identifiers.isUserOfServer(userId, context.server().serverName())) {
+            throw MatrixException.createInvalidParameterError("user_id " + userId + " is no user of this server");
+        }
+        long endMillis;
+        try {
+            endMillis = LocalDate.parse(body.getString("before"))
+                    .atStartOfDay(ZoneOffset.UTC)
+                    .toInstant()
+                    .toEpochMilli();
+        } catch (DateTimeParseException | ArithmeticException e) {
+            throw MatrixException.createInvalidParameterError(
+                    "before must be a date such as 2027-01-31: " + e.getMessage());
+        }
+        AtomicInteger fileCount = new AtomicInteger();
+        return purger.repeatSlice(
+                        context.mediaApi().startErasingUploads(userId, endMillis, _ -> fileCount.incrementAndGet()), 1)
+                .thenApply(_ -> Response.fromJson(Map.of("file_count", fileCount.get())));
     }
 
     Response acceptCode(Request request) {

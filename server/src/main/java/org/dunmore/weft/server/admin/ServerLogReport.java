@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.dunmore.weft.core.serverlog.ChunkTable;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.serverlog.ServerLogStatus;
 import org.dunmore.weft.federation.wire.LogMessage;
 
@@ -15,6 +18,7 @@ public record ServerLogReport(
         Map<String, Integer> uncopiedRecords,
         int unarchivedRooms,
         int unarchivedUploads,
+        List<String> overflowTables,
         List<ReplicaRow> replicas,
         boolean hasRecoveryKey,
         List<Integer> lockedGenerations,
@@ -42,6 +46,10 @@ public record ServerLogReport(
                 uncopiedRecords,
                 status.unarchivedRoomCount(),
                 context.mediaApi().getUnarchivedUploadCount(),
+                ChunkTable.OVERFLOW_TABLES.values().stream()
+                        .filter(table -> hasRows(context.node().getReplicatedStore(), table))
+                        .map(table -> table.name().toLowerCase(Locale.ROOT))
+                        .toList(),
                 status.replicas().stream()
                         .map(replica -> new ReplicaRow(
                                 replica.serverName(),
@@ -56,6 +64,11 @@ public record ServerLogReport(
                 context.clientApi().getAccounts().listLockedUserIds(),
                 status.unsupportedServerNames(),
                 context.node().getLogHost().getBytesByOwner());
+    }
+
+    private static boolean hasRows(KeyValueStore store, Table table) {
+        return !store.listKeys(table.createKey(), KeyValueStore.createEndKey(table.createKey()), 1)
+                .isEmpty();
     }
 
     public List<String> listRespondingReplicas() {
@@ -82,6 +95,15 @@ public record ServerLogReport(
             problems.add("Only this disk holds these records: " + uncopiedRecords
                     + ". Restore contact with another server, or run \"weft backup\".");
         }
+        if (uncopiedRecords.isEmpty() && replicas.isEmpty() && complete && recordCount > 0) {
+            problems.add(
+                    "The server log has no replica left, so only this disk holds its records. Run \"weft backup\".");
+        }
+        if (!overflowTables.isEmpty()) {
+            problems.add(
+                    "Only this disk holds the rows of " + overflowTables
+                            + ", which exceed their user's or server's share of the server log. Run \"weft backup\" regularly.");
+        }
         if (replicas.isEmpty() && !unsupportedServers.isEmpty()) {
             problems.add(truncateNames(unsupportedServers) + " run a release without the feature " + LogMessage.FEATURE
                     + ", so they cannot store this server's accounts. Upgrade one.");
@@ -92,8 +114,9 @@ public record ServerLogReport(
                             + unarchivedRooms + " rooms. Run \"weft backup\" regularly.");
         }
         if (unarchivedUploads > 0) {
-            problems.add(unarchivedUploads + " uploads of rooms without another server have no copy in the server log."
-                    + " If that lasts, the log is full or has no unmetered replica: run \"weft backup\" regularly.");
+            problems.add(
+                    unarchivedUploads + " uploads have no copy in the server log."
+                            + " If that lasts, this disk or its replicas lack the space, or the links to those are metered: run \"weft backup\" regularly.");
         }
         if (!hasRecoveryKey) {
             problems.add(

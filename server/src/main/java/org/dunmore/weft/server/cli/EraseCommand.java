@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.cli;
 
 import java.io.PrintWriter;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.server.config.ConfigException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -45,6 +47,27 @@ final class EraseCommand implements Runnable {
             description = "Lets peers send this server an event that their operator has erased in that way.")
     List<String> acceptedCodes = new ArrayList<>();
 
+    @ArgGroup(exclusive = false)
+    @Nullable
+    UploadSelection uploads;
+
+    static final class UploadSelection {
+        @Option(
+                names = "--uploads-of",
+                required = true,
+                paramLabel = "USER_ID",
+                description =
+                        "Deletes this user's uploads that no message cites in cleartext, such as an app's encrypted attachments.")
+        String userId;
+
+        @Option(
+                names = "--before",
+                required = true,
+                paramLabel = "DATE",
+                description = "Only the uploads from before this day in UTC, as 2027-01-31.")
+        LocalDate endDate;
+    }
+
     @Override
     public void run() {
         List<String> erasurePaths = listErasurePaths();
@@ -60,6 +83,11 @@ final class EraseCommand implements Runnable {
                 output.println("A server that must fetch the event from this one needs: weft erase --accept '"
                         + code.stringValue() + "'");
             }
+        }
+        if (uploads != null) {
+            JsonNode erased = admin.post(
+                    "/upload_erasures", Map.of("user_id", uploads.userId, "before", uploads.endDate.toString()));
+            output.println("Erased " + erased.path("file_count") + " uploads of " + uploads.userId);
         }
         JsonNode result = admin.postWithoutTimeout("/purges");
         output.println("Purged all erased content from data_directory. Earlier backups still hold it.");

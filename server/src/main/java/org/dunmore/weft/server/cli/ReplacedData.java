@@ -9,6 +9,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.serverlog.DeletedChunks;
 import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -66,6 +67,11 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         Set<MediaId> backupUploadIds = Set.copyOf(MediaDirectory.listEntryIds(new OverlayStore(restored), mediaConfig));
         List<String> failures = new ArrayList<>();
         runStep(() -> LogInbox.copyRecords(source, identity.signingKey(), restored::applyWrites), failures);
+        if (!replaced.mayLackWrites()) {
+            runStep(
+                    () -> DeletedChunks.copyDeletions(source, new OverlayStore(restored), restored::applyWrites),
+                    failures);
+        }
         for (Table table : Table.values()) {
             switch (table.getRestore()) {
                 case ADD -> runStep(() -> restored.applyWrites(target -> source.copyTable(table, target)), failures);

@@ -2,12 +2,16 @@ package org.dunmore.weft.server.media;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
@@ -18,6 +22,7 @@ import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.media.MediaTooLargeException;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
@@ -35,11 +40,13 @@ public final class MediaApi implements AutoCloseable {
     private static final String FILE_PATH = "/{serverName}/{mediaId}";
     private static final int DEFAULT_TIMEOUT_MILLIS = 20_000;
     private static final int MAX_TIMEOUT_MILLIS = 120_000;
+    private static final int ERASURE_PAGE_SIZE = 16;
 
     private final ServerContext context;
     private final List<MediaWorker> workers;
     private final MediaStore store;
     private final MediaService service;
+    private final UploadLedger ledger;
     private final Uploads uploads;
     private final UploadArchiver archiver;
     private final Thumbnails thumbnails;
@@ -64,7 +71,7 @@ public final class MediaApi implements AutoCloseable {
         MediaWorker scrubWorker = new MediaWorker("weft-media-scrub", completionExecutor);
         workers = List.of(fileWorker, scrubWorker, uploadWorker, thumbnailWorker);
         MediaDirectory directory = new MediaDirectory(context.config().dataDirectory());
-        UploadLedger ledger = new UploadLedger(context.store(), context.config().media());
+        ledger = new UploadLedger(context.store(), context.config().media());
         store = new MediaStore(directory, context.config().media(), ledger, fileWorker, damageReporter);
         service = node.startMedia(store, views, driver::measureRoundTripMillis);
         service.setUploaderCheck((uploader, userId) -> context.config().client().applicationServices().stream()
@@ -72,7 +79,7 @@ public final class MediaApi implements AutoCloseable {
                         && application.ownsUser(userId, context.serverName())
                         && application.users().reservesId(userId)));
         uploads = new Uploads(context, directory, ledger, uploadWorker);
-        service.setRecoveryCheck(id -> !uploads.isUploadedSinceStart(id) && mayLackCitations());
+        service.setRecoveryCheck(id -> !uploads.isUploadedSinceStart(id) && mayLackCitations(), this::isCatchingUp);
         thumbnails = new Thumbnails(store, thumbnailWorker);
         UploadExpiry expiry =
                 new UploadExpiry(context.eventLoop(), ledger, store, this::isCited, this::mayLackCitations);
@@ -83,9 +90,37 @@ public final class MediaApi implements AutoCloseable {
         archiver.startArchiving();
     }
 
-    /** Returns the number of uploads of single-server rooms that the server log does not hold in full. */
+    /** Returns the number of uploads that the server log does not hold in full. */
     public int getUnarchivedUploadCount() {
         return archiver.getUnarchivedCount();
+    }
+
+    /**
+     * Starts to delete the uploads of {@code userId} from before {@code endMillis} that no event cites, such as an app's
+     * encrypted attachments. Each call of the result examines one page, and returns whether more may follow.
+     */
+    public BooleanSupplier startErasingUploads(String userId, long endMillis, Consumer<MediaId> erasureListener) {
+        if (mayLackCitations()) {
+            throw new MatrixException(
+                    503,
+                    "ORG.DUNMORE.WEFT_CATCHING_UP",
+                    "a message that this server has yet to recover may cite an upload; retry after the recovery");
+        }
+        List<UploadLedger.Entry> page = new ArrayList<>();
+        return () -> {
+            MediaId previousId = page.isEmpty() ? null : page.getLast().id();
+            page.clear();
+            page.addAll(ledger.listEntries(previousId, ERASURE_PAGE_SIZE));
+            // An entry that was rebuilt from its file has the time 0.
+            page.stream()
+                    .filter(entry -> entry.userId().equals(userId)
+                            && entry.uploadedMillis() > 0
+                            && entry.uploadedMillis() < endMillis)
+                    .map(UploadLedger.Entry::id)
+                    .filter(service::isUncitedUpload)
+                    .forEach(erasureListener.andThen(service::eraseUncitedUpload));
+            return page.size() == ERASURE_PAGE_SIZE;
+        };
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -131,6 +166,11 @@ public final class MediaApi implements AutoCloseable {
                 || context.gateway().getServerLog().mayLackRows();
     }
 
+    private boolean isCatchingUp() {
+        ServerLogGate log = context.gateway().getServerLog();
+        return !context.gateway().getRecovery().isServing(null) || !log.areRoomsReady() || log.hasUnreturnedRecords();
+    }
+
     /**
      * An upload that no event has ever cited counts as cited, because ciphertext may name it. Without a known uploader, no
      * citation is verified until a peer supplies the manifest.
@@ -169,13 +209,18 @@ public final class MediaApi implements AutoCloseable {
     private CompletableFuture<MediaManifest> openFile(Request request, Session session, MediaId id) {
         int timeoutMillis = request.getQueryInteger("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
         long deadlineMillis = context.time().getMonotonicMillis() + timeoutMillis;
-        return archiver.awaitReturn(id, timeoutMillis)
-                .thenCompose(_ -> service.openFile(
-                        request.getPathParameter("serverName"),
-                        id,
-                        readers.apply(session),
-                        Math.max(0, deadlineMillis - context.time().getMonotonicMillis())))
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+        Supplier<CompletableFuture<Optional<MediaManifest>>> opener = () -> service.openFile(
+                request.getPathParameter("serverName"),
+                id,
+                readers.apply(session),
+                Math.max(0, deadlineMillis - context.time().getMonotonicMillis()));
+        CompletableFuture<Optional<MediaManifest>> result =
+                archiver.awaitReturn(id, timeoutMillis).thenCompose(_ -> opener.get());
+        if (archiver.isAwaitingChunks(id)) {
+            // A member's cached copy can arrive long before the log has returned all uploads.
+            var _ = opener.get().thenAccept(manifest -> manifest.ifPresent(_ -> result.complete(manifest)));
+        }
+        return result.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure.getCause() instanceof MediaTooLargeException cause
                                 ? MatrixException.createTooLargeError(String.valueOf(cause.getMessage()))
                                 : failure))

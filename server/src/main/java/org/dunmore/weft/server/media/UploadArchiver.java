@@ -2,10 +2,14 @@ package org.dunmore.weft.server.media;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.HashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
@@ -18,7 +22,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps uncited uploads, and those of single-server rooms, in the {@link UploadArchive}, as far as the {@link UploadBudget} permits. The others
+ * Keeps every upload in the {@link UploadArchive}, as far as the {@link UploadBudget} permits. The others
  * wait in {@link Table#UNARCHIVED_UPLOADS}. Use it on the event loop.
  */
 final class UploadArchiver {
@@ -27,8 +31,21 @@ final class UploadArchiver {
     private static final long SWEEP_INTERVAL_MILLIS = 3_600_000;
     private static final int SLICE_ENTRY_COUNT = 64;
 
-    /** A client cites an unencrypted upload within this time, so that only ciphertext is copied for being uncited. */
-    private static final long CITATION_DELAY_MILLIS = 10_000;
+    /** A slice of the sweep looks up each chunk of its files, so it ends after this many bytes. */
+    private static final long SLICE_BYTES = 16L << 20;
+
+    /** While a user at another site downloads a file, one block is copied in this time. */
+    private static final long YIELDING_INTERVAL_MILLIS = 30_000;
+
+    /** A file, and the offset below which the log has all its chunks. */
+    private static final class Cursor {
+        final MediaId id;
+        int offset;
+
+        Cursor(MediaId id) {
+            this.id = id;
+        }
+    }
 
     private final ServerContext context;
     private final ReplicatedStore store;
@@ -38,13 +55,16 @@ final class UploadArchiver {
     private final UploadLedger ledger;
     private final MediaStore files;
     private final MediaService service;
-    private final Set<MediaId> newUploadIds = new HashSet<>();
+    private final UploadShares shares;
+
+    /** The uploads of this run, which precede the backlog. Users take turns, each with the latest first. */
+    private final SequencedMap<String, ArrayDeque<Cursor>> newUploadsByUser = new LinkedHashMap<>();
+
+    private long lastCopyMillis;
     private int unarchivedCount;
     private long stepDelayMillis = IDLE_INTERVAL_MILLIS;
 
-    // The cursors of the copy and of the eviction.
-    private @Nullable MediaId copiedId;
-    private int copiedOffset;
+    private @Nullable Cursor backlogCursor;
     private @Nullable MediaId evictedId;
 
     UploadArchiver(
@@ -56,6 +76,7 @@ final class UploadArchiver {
         this.service = service;
         store = context.gateway().getReplicatedStore();
         archive = new UploadArchive(store);
+        shares = new UploadShares(archive);
         restorer = new UploadRestorer(archive, files);
         unarchivedCount = Math.toIntExact(
                 store.streamKeys(Table.UNARCHIVED_UPLOADS.createKey()).count());
@@ -64,24 +85,20 @@ final class UploadArchiver {
     /** Call it before any record can return. */
     void startArchiving() {
         ledger.setChangeListener(id -> {
-            if (ledger.findEntry(id) == null) {
-                archive.deleteUpload(id);
-            } else if (newUploadIds.add(id)) {
-                scheduleTask(
-                        () -> {
-                            newUploadIds.remove(id);
-                            reviewUpload(id);
-                        },
-                        CITATION_DELAY_MILLIS);
+            UploadLedger.Entry entry = ledger.findEntry(id);
+            if (entry == null) {
+                deleteCopy(id);
+            } else if (archive.findHeader(id) == null) {
+                newUploadsByUser
+                        .computeIfAbsent(entry.userId(), _ -> new ArrayDeque<>())
+                        .addFirst(new Cursor(id));
             }
             reviewUpload(id);
         });
-        service.setCitationListener(id -> context.eventLoop().execute(() -> {
-            if (archive.findHeader(id) == null) {
-                reviewUpload(id);
-            }
-        }));
-        store.addListener(Table.UPLOAD_HEADERS, key -> handleReturnedRow(UploadArchive.readId(key)));
+        store.addListener(Table.UPLOAD_HEADERS, key -> {
+            shares.invalidateCounts();
+            handleReturnedRow(UploadArchive.readId(key));
+        });
         store.addListener(Table.UPLOAD_CHUNKS, key -> handleReturnedRow(UploadArchive.readId(key)));
         scheduleTask(() -> sweepSlice(null), 0);
         scheduleTask(this::runStep, IDLE_INTERVAL_MILLIS);
@@ -89,6 +106,11 @@ final class UploadArchiver {
 
     int getUnarchivedCount() {
         return unarchivedCount;
+    }
+
+    /** Returns whether a replica may yet return a chunk of the file. */
+    boolean isAwaitingChunks(MediaId id) {
+        return isUnarchived(id) && budget.areUploadsReturning();
     }
 
     /** Completes once the file is stored or the log cannot supply it, or when {@code timeoutMillis} of waiting for replicas end. */
@@ -101,7 +123,7 @@ final class UploadArchiver {
                         ? completedFuture(true)
                         : context.gateway()
                                 .getRecovery()
-                                .awaitCondition(() -> !isUnarchived(id) || !budget.areUploadsReturning(), timeoutMillis)
+                                .awaitCondition(() -> !isAwaitingChunks(id), timeoutMillis)
                                 .thenComposeAsync(
                                         _ -> restorer.restoreIfMissing(id).thenApply(_ -> true), context.eventLoop()));
     }
@@ -120,27 +142,28 @@ final class UploadArchiver {
 
     private void reviewUpload(MediaId id) {
         boolean complete = archive.isComplete(id);
-        setUnarchived(
-                id,
-                !complete
-                        && ledger.findEntry(id) != null
-                        && (archive.findHeader(id) != null
-                                || service.isCitedInSingleServerRoom(id)
-                                || (service.isUncitedUpload(id) && !newUploadIds.contains(id))));
+        setUnarchived(id, !complete && ledger.findEntry(id) != null);
         if (complete) {
             var _ = restorer.restoreIfMissing(id);
         }
     }
 
-    /** Finds the uploads of an earlier release, those of rooms that the other servers have left, and missing files. */
+    /** Finds the uploads of an earlier release, and missing files. */
     private void sweepSlice(@Nullable MediaId previousId) {
         List<UploadLedger.Entry> entries = ledger.listEntries(previousId, SLICE_ENTRY_COUNT);
         if (entries.isEmpty() || !context.commitGate().isStorageAvailable()) {
             scheduleTask(() -> sweepSlice(null), SWEEP_INTERVAL_MILLIS);
-        } else {
-            scheduleTask(() -> sweepSlice(entries.getLast().id()), SLICE_INTERVAL_MILLIS);
-            entries.forEach(entry -> reviewUpload(entry.id()));
+            return;
         }
+        Iterator<UploadLedger.Entry> remaining = entries.iterator();
+        List<MediaId> ids = new ArrayList<>();
+        for (long byteCount = 0; byteCount < SLICE_BYTES && remaining.hasNext(); ) {
+            UploadLedger.Entry entry = remaining.next();
+            ids.add(entry.id());
+            byteCount += entry.chargedBytes();
+        }
+        scheduleTask(() -> sweepSlice(ids.getLast()), SLICE_INTERVAL_MILLIS);
+        ids.forEach(this::reviewUpload);
     }
 
     private void runStep() {
@@ -156,63 +179,113 @@ final class UploadArchiver {
             evictedId = archive.findNextId(Table.UPLOAD_HEADERS, evictedId);
             return evictedId == null ? completedFuture(false) : evictUpload(evictedId);
         }
-        if (unarchivedCount > 0 && context.commitGate().isStorageAvailable() && budget.mayAppend()) {
-            for (int index = 0; index < Math.min(SLICE_ENTRY_COUNT, unarchivedCount + 2); index++) {
-                MediaId id = copiedId;
-                UploadLedger.Entry entry = id != null && isUnarchived(id) ? ledger.findEntry(id) : null;
-                if (entry != null
-                        && (budget.hasSpace(entry.chargedBytes()) || archive.findHeader(entry.id()) != null)) {
-                    return copyBlock(entry);
+        long now = context.time().getMonotonicMillis();
+        if (unarchivedCount == 0) {
+            newUploadsByUser.clear();
+        } else if (context.commitGate().isStorageAvailable()
+                && budget.mayAppend()
+                && !(service.isServingOtherSite() && now - lastCopyMillis < YIELDING_INTERVAL_MILLIS)) {
+            for (int index = 0; index < SLICE_ENTRY_COUNT; index++) {
+                Cursor cursor = selectCursor();
+                if (cursor == null) {
+                    break;
                 }
-                if (id != null && entry == null) {
-                    setUnarchived(id, false);
+                UploadLedger.Entry entry = isUnarchived(cursor.id) ? ledger.findEntry(cursor.id) : null;
+                if (entry == null) {
+                    setUnarchived(cursor.id, false);
+                } else if (hasSpace(entry, cursor)) {
+                    lastCopyMillis = now;
+                    return copyBlock(entry, cursor);
                 }
-                copiedId = archive.findNextId(Table.UNARCHIVED_UPLOADS, id);
-                copiedOffset = 0;
+                skipFile(cursor);
             }
         }
         return completedFuture(false);
     }
 
+    /** Returns null at the end of the backlog. */
+    private @Nullable Cursor selectCursor() {
+        if (!newUploadsByUser.isEmpty()) {
+            Map.Entry<String, ArrayDeque<Cursor>> next = newUploadsByUser.firstEntry();
+            newUploadsByUser.putLast(next.getKey(), next.getValue());
+            return next.getValue().getFirst();
+        }
+        if (backlogCursor == null) {
+            advanceBacklog(null);
+        }
+        return backlogCursor;
+    }
+
+    /** The next pass over the backlog returns to the file if the log still lacks it. */
+    private void skipFile(Cursor cursor) {
+        if (cursor.equals(backlogCursor)) {
+            advanceBacklog(cursor.id);
+        } else {
+            newUploadsByUser.values().removeIf(cursors -> cursors.remove(cursor) && cursors.isEmpty());
+        }
+    }
+
+    private void advanceBacklog(@Nullable MediaId previousId) {
+        MediaId id = archive.findNextId(Table.UNARCHIVED_UPLOADS, previousId);
+        backlogCursor = id == null ? null : new Cursor(id);
+    }
+
+    private boolean hasSpace(UploadLedger.Entry entry, Cursor cursor) {
+        if (archive.findHeader(cursor.id) == null) {
+            cursor.offset = 0;
+            return shares.admitsUpload(entry, service.isCitedInSingleServerRoom(cursor.id), budget.getFreeBytes());
+        }
+        cursor.offset = archive.findMissingOffset(cursor.id, cursor.offset);
+        return entry.chargedBytes() - cursor.offset <= budget.getFreeBytes();
+    }
+
     /** The log keeps a file that the disk lacks. */
     private CompletableFuture<Boolean> evictUpload(MediaId id) {
         return files.locateFile(id).thenApply(_ -> {
-            archive.deleteUpload(id);
+            deleteCopy(id);
             reviewUpload(id);
             return true;
         });
     }
 
-    private CompletableFuture<Boolean> copyBlock(UploadLedger.Entry entry) {
+    private void deleteCopy(MediaId id) {
+        UploadArchive.Header header = archive.findHeader(id);
+        if (header != null) {
+            shares.recordChange(header, -1);
+        }
+        archive.deleteUpload(id);
+    }
+
+    private CompletableFuture<Boolean> copyBlock(UploadLedger.Entry entry, Cursor cursor) {
         MediaId id = entry.id();
-        int missingOffset = archive.findMissingOffset(id, copiedOffset);
-        int offset = missingOffset - missingOffset % MediaManifest.BLOCK_BYTES;
-        copiedOffset = offset;
+        int offset = cursor.offset - cursor.offset % MediaManifest.BLOCK_BYTES;
         return files.findManifest(id)
                 .thenApply(Optional::orElseThrow)
                 .thenCompose(manifest -> (offset >= manifest.length()
                                 ? completedFuture(new byte[0])
                                 : files.readRange(id, offset, manifest.getBlockEnd(offset) - offset))
-                        .thenAccept(block -> storeBlock(new UploadArchive.Header(manifest, entry), offset, block)))
+                        .thenAccept(
+                                block -> storeBlock(new UploadArchive.Header(manifest, entry), cursor, offset, block)))
                 .handle((_, failure) -> {
                     if (failure != null) {
                         // The file is missing or damaged, and must not block the others.
-                        copiedId = archive.findNextId(Table.UNARCHIVED_UPLOADS, id);
-                        copiedOffset = 0;
+                        skipFile(cursor);
                     }
                     return failure == null;
                 });
     }
 
-    private void storeBlock(UploadArchive.Header header, int offset, byte[] block) {
-        MediaId id = header.entry().id();
+    private void storeBlock(UploadArchive.Header header, Cursor cursor, int offset, byte[] block) {
         // The file may have been erased during the read.
-        if (isUnarchived(id)) {
+        if (isUnarchived(cursor.id)) {
+            if (archive.findHeader(cursor.id) == null) {
+                shares.recordChange(header, 1);
+            }
             archive.putBlock(header, offset, block);
             budget.recordAppend(block.length);
             if (offset + block.length >= header.manifest().length()) {
-                copiedOffset = 0;
-                reviewUpload(id);
+                skipFile(cursor);
+                reviewUpload(cursor.id);
             }
         }
     }

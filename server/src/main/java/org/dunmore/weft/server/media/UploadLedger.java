@@ -160,7 +160,8 @@ final class UploadLedger {
             throw new MatrixException(
                     403,
                     "ORG.DUNMORE.WEFT_QUOTA_EXCEEDED",
-                    problem + " = " + (quotaBytes >> 20) + "; redacting a message frees its file");
+                    problem + " = " + (quotaBytes >> 20)
+                            + "; redacting a message frees its file, but only the operator can erase an app's encrypted attachments");
         }
     }
 

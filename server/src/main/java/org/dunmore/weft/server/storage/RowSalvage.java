@@ -91,17 +91,23 @@ final class RowSalvage {
     }
 
     private void repairReplicatedRows(ServerIdentity identity) {
-        List<byte[]> writtenKeys = Stream.of(Table.values())
+        LogRepair repair = new LogRepair(
+                target,
+                identity.signingKey(),
+                key -> isUncertain(target, lostRanges, key),
+                new SecureRandom().nextLong());
+        repair.repairRows(Stream.of(Table.values())
                 .filter(table -> table.getKind() == Table.Kind.REPLICATED)
-                .flatMap(table -> target.listKeys(createProvenanceKey(table.createKey())).stream())
-                .map(key -> Arrays.copyOfRange(key, 1, key.length))
-                .toList();
-        new LogRepair(
-                        target,
-                        identity.signingKey(),
-                        key -> isUncertain(target, lostRanges, key),
-                        new SecureRandom().nextLong())
-                .repairRows(writtenKeys);
+                .flatMap(this::streamWrittenKeys)
+                .toList());
+        repair.repairQueues(table -> lostRanges.stream().anyMatch(range -> range.overlapsTable(table))
+                || streamWrittenKeys(table).anyMatch(key -> isUncertain(target, lostRanges, key)));
+    }
+
+    /** Returns the keys of {@code table} that have a readable write, which may be a deletion. */
+    private Stream<byte[]> streamWrittenKeys(Table table) {
+        return target.listKeys(createProvenanceKey(table.createKey())).stream()
+                .map(key -> Arrays.copyOfRange(key, 1, key.length));
     }
 
     private static byte[] createProvenanceKey(byte[] key) {

@@ -1,6 +1,8 @@
 package org.dunmore.weft.server.storage;
 
 import java.util.Arrays;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
 
 /** Any writes up to {@code maxSequenceNumber} to the keys from {@code startKey} up to but excluding {@code endKey}. */
 record WriteRange(byte[] startKey, byte[] endKey, long maxSequenceNumber) {
@@ -11,6 +13,12 @@ record WriteRange(byte[] startKey, byte[] endKey, long maxSequenceNumber) {
     /** Returns the least key that exceeds {@code key}. */
     static byte[] getSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);
+    }
+
+    boolean overlapsTable(Table table) {
+        byte[] prefix = table.createKey();
+        return Arrays.compareUnsigned(startKey, KeyValueStore.createEndKey(prefix)) < 0
+                && Arrays.compareUnsigned(prefix, endKey) < 0;
     }
 
     /** Returns whether one of the writes can follow the write {@code sequenceNumber} to {@code key}. */

@@ -109,7 +109,7 @@ class DeadDiskTest extends FederationFixture {
         }
         String erasedUri = MediaTest.uploadFile(alice, MediaTest.createContent(200_000));
         String eventId = MediaTest.citeFile(alice, roomId, erasedUri);
-        assertThat(runOn("north", "doctor")).contains("5 uploads of rooms without another server");
+        assertThat(runOn("north", "doctor")).contains("5 uploads have no copy");
         addReplica();
         awaitUnarchivedUploads(0);
         awaitReplication();
@@ -216,8 +216,8 @@ class DeadDiskTest extends FederationFixture {
 
     @Test
     void uploadBeyondTheQuotaIsReportedAndDelaysNoOther() throws Exception {
-        restartWithSettings("north", "[media]", "max_file_mib = 128");
-        sendFile(new byte[128 << 20]);
+        restartWithSettings("north", "[storage]", "budget_mib = 64");
+        sendFile(new byte[9 << 20]);
         sendFile(MediaTest.createContent(100_000));
 
         addReplica();
@@ -225,6 +225,29 @@ class DeadDiskTest extends FederationFixture {
         awaitUnarchivedUploads(1);
         awaitReplication();
         assertThat(getHostedBytes()).isBetween(100_000L, 150_000L);
+    }
+
+    /** The budget leaves 8 MiB for the copies, of which files outside single-server rooms get half. */
+    @Test
+    void uploadsOfOneUserLeaveSpaceForAnotherUserAndForSingleServerRooms() throws Exception {
+        restartWithSettings("north", "[storage]", "budget_mib = 64");
+        JsonClient carol = federation.registerUser("north", "carol");
+        for (int index = 0; index < 12; index++) {
+            MediaTest.uploadFile(alice, MediaTest.createContent(700_000));
+        }
+        addReplica();
+        awaitUnarchivedUploads(8);
+
+        byte[] content = MediaTest.createContent(700_000);
+        String carolUri = MediaTest.uploadFile(carol, content);
+        String localUri = sendFile(content);
+        awaitUnarchivedUploads(8);
+        awaitReplication();
+        wipeDisk();
+        federation.startServer("north");
+
+        assertThat(MediaTest.downloadFile(carol, carolUri).body()).isEqualTo(content);
+        assertThat(MediaTest.downloadFile(alice, localUri).body()).isEqualTo(content);
     }
 
     @Test

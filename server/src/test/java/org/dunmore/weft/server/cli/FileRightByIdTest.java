@@ -5,12 +5,13 @@ import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 import static org.dunmore.weft.server.cli.MediaTest.citeFile;
 import static org.dunmore.weft.server.cli.MediaTest.downloadFile;
 import static org.dunmore.weft.server.cli.MediaTest.uploadFile;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The end of the right to a file by its ID, and the availability of such a file during faults. */
 @Tag("slow")
@@ -33,7 +34,6 @@ class FileRightByIdTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the right by ID ignores retention", withExceptions = AssertionError.class)
     void expiryOfAnEncryptedEventHidesTheFileThatItCites() throws Exception {
         JsonClient carol = federation.registerUser("north", "carol");
         TrainingRun.joinRoom(carol, roomId, "north");
@@ -48,9 +48,6 @@ class FileRightByIdTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each uncited upload is pending until every server of the directory is compared",
-            withExceptions = AssertionError.class)
     void restoredServerServesAnUncitedUploadWhileAServerWithoutASharedRoomIsDown() throws Exception {
         addSouth();
         federation.addServer("east");
@@ -61,6 +58,15 @@ class FileRightByIdTest extends FederationFixture {
                         .size()
                 == 2);
         JsonClient carol = federation.registerUser("north", "carol");
+        // Only a replica that the backup names is awaited after the restore.
+        waitUntil(() -> federation
+                        .createAdminClient("north")
+                        .get("/status")
+                        .at("/server_log/replicas")
+                        .valueStream()
+                        .filter(replica -> replica.get("current").booleanValue())
+                        .count()
+                == 2);
         String uri = uploadFile(alice, CONTENT);
         runOn("north", "backup", directory.resolve("backup"));
         federation.stopServer("east");
@@ -73,7 +79,6 @@ class FileRightByIdTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "only the server in the URI is asked", withExceptions = AssertionError.class)
     void memberSuppliesAnUncitedUploadWhileItsOriginIsDown() throws Exception {
         JsonClient bob = addSouth();
         federation.addServer("east");
@@ -102,6 +107,26 @@ class FileRightByIdTest extends FederationFixture {
         awaitEqualRooms();
 
         assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void redactionEndsTheRightOnAServerThatNeverReceivesTheCitation() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(200);
+        String privateRoomId = TrainingRun.createRoom(alice, "private");
+        String eventId = citeFile(alice, privateRoomId, uri);
+
+        alice.sendRequest("PUT", "/rooms/" + privateRoomId + "/redact/" + eventId + "/1", Map.of());
+
+        // The name in the URI does not choose the server that is asked.
+        waitUntil(() -> assertDoesNotThrow(() -> downloadFile(bob, uri.replace("north", "other")))
+                        .statusCode()
+                == 404);
+        waitUntil(() -> Files.notExists(
+                directory.resolve("south/data/media/cache/" + uri.substring(uri.lastIndexOf('/') + 1))));
+        federation.stopServer("north");
+        assertThat(downloadFile(bob, uri + "?timeout_ms=100").statusCode()).isEqualTo(504);
     }
 
     /** Repeats the download for at least 20 s, or until it succeeds, and returns the last status. */

@@ -12,8 +12,6 @@ import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import tools.jackson.databind.JsonNode;
 
 /** North loses data. South is a member of the room, and stores north's server log. */
@@ -27,9 +25,6 @@ class SharedRoomRecoveryTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the uploads of rooms without another server enter the server log",
-            withExceptions = AssertionFailedError.class)
     void unopenedUploadSurvivesAWipe() throws Exception {
         String uri = MediaTest.uploadFile(alice, MediaTest.createContent(1000));
         MediaTest.citeFile(alice, roomId, uri);

@@ -1,9 +1,11 @@
 package org.dunmore.weft.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 import static org.dunmore.weft.server.cli.MediaTest.citeFile;
 import static org.dunmore.weft.server.cli.MediaTest.downloadFile;
 import static org.dunmore.weft.server.cli.MediaTest.uploadFile;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -98,6 +100,27 @@ class UncitedMediaTest extends FederationFixture {
         alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
 
         assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void operatorErasesOnlyTheOldUncitedUploadsOfOneUser() throws Exception {
+        JsonClient bob = addSouth();
+        JsonClient carol = federation.registerUser("north", "carol");
+        String uri = uploadFile(alice, CONTENT);
+        String citedUri = uploadFile(alice, CONTENT);
+        String carolUri = uploadFile(carol, CONTENT);
+        citeFile(alice, roomId, citedUri);
+        assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
+
+        assertThat(runOn("north", "erase", "--uploads-of", "@alice:north", "--before", "2020-01-01"))
+                .contains("Erased 0 uploads");
+        assertThat(runOn("north", "erase", "--uploads-of", "@alice:north", "--before", "9999-01-01"))
+                .contains("Erased 1 uploads");
+
+        assertThat(downloadFile(alice, uri).statusCode()).isEqualTo(404);
+        waitUntil(() -> assertDoesNotThrow(() -> downloadFile(bob, uri)).statusCode() == 404);
+        assertThat(downloadFile(bob, citedUri).body()).isEqualTo(CONTENT);
+        assertThat(downloadFile(bob, carolUri).body()).isEqualTo(CONTENT);
     }
 
     private String sendEncryptedEvent(Map<String, ?> content) {

@@ -8,8 +8,6 @@ import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 @Tag("slow")
 class InboxLogShareTest {
@@ -17,9 +15,6 @@ class InboxLogShareTest {
     private static final long UPLOAD_EVICTION_BYTES = 160L << 20;
 
     @Test
-    @ExpectedToFail(
-            value = "a payload is charged once, and stored for each device",
-            withExceptions = AssertionFailedError.class)
     void toDeviceMessagesOfOneStrangerDisplaceNoUpload() {
         ApiFixture server = new ApiFixture("a.test");
         ApiFixture remoteServer = new ApiFixture("b.test");

@@ -61,7 +61,10 @@ final class BackupKeys {
 
     BackupKeys(ServerContext context) {
         this.context = context;
-        rows = new ChunkTable(context.gateway().getReplicatedStore(), Table.BACKUP_KEYS, Table.BACKUP_KEY_OVERFLOW);
+        rows = new ChunkTable(
+                context.gateway().getReplicatedStore(),
+                Table.BACKUP_KEYS,
+                key -> Backup.read(new ByteReader(key)).userId());
         rows.addReturnListener(key -> summaries.remove(Backup.read(new ByteReader(key))));
     }
 

@@ -93,7 +93,7 @@ final class DeviceInboxes {
         this.context = context;
         this.userWaker = userWaker;
         store = context.gateway().getReplicatedStore();
-        messages = new ChunkTable(store, Table.DEVICE_INBOXES, Table.DEVICE_INBOX_OVERFLOW);
+        messages = new ChunkTable(store, Table.DEVICE_INBOXES, DeviceInboxes::readSource);
         messages.addReturnListener(key -> {
             DeviceAddress device = DeviceAddress.read(new ByteReader(key));
             if (device.equals(CUTOFF_ADDRESS)) {
@@ -170,6 +170,11 @@ final class DeviceInboxes {
                 .toByteArray();
         messages.putRow(key, new byte[1]);
         loadCutoff(key);
+    }
+
+    /** Returns an empty string for the key of a cutoff. */
+    private static String readSource(byte[] key) {
+        return DeviceAddress.read(new ByteReader(key)).equals(CUTOFF_ADDRESS) ? "" : Entry.parseKey(key).source;
     }
 
     private void loadCutoff(byte[] key) {
