@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
@@ -8,6 +9,10 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -77,8 +82,12 @@ class UpgradeTest {
             JsonClient alice = federation.createClient(
                     "north", expected.path("access_token").asString());
 
-            assertIncludes(
-                    federation.createAdminClient("north").get("/rooms/" + roomId), expected.path("summary"), "summary");
+            JsonNode summary = federation.createAdminClient("north").get("/rooms/" + roomId);
+            if (archiveName.equals("format-3") && !summary.path("tips").equals(expected.at("/summary/tips"))) {
+                assertOnlyErasureIsAdded(config, summary, expected);
+            } else {
+                assertIncludes(summary, expected.path("summary"), "summary");
+            }
             expected.path("responses")
                     .properties()
                     .forEach(entry -> assertIncludes(alice.get(entry.getKey()), entry.getValue(), entry.getKey()));
@@ -136,6 +145,31 @@ class UpgradeTest {
                     .map(key -> HexFormat.of().formatHex(requireNonNull(store.get(key))))
                     .toList();
         }
+    }
+
+    /** About a second after its start, the server confirms the redaction that format 3 stored. The old tips commit to all old events. */
+    private static void assertOnlyErasureIsAdded(Path configFile, JsonNode summary, JsonNode expected)
+            throws Exception {
+        ServerConfig.Admin admin = ServerConfig.load(configFile).admin();
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + HostAndPort.format(admin.listen())
+                        + "/_weft/admin/v1/rooms/" + expected.path("room_id").asString() + "/export"))
+                .header("Authorization", "Bearer " + admin.readToken())
+                .build();
+        List<JsonNode> events;
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            events = client.send(request, HttpResponse.BodyHandlers.ofLines())
+                    .body()
+                    .map(Json.MAPPER::readTree)
+                    .filter(line -> line.has("event_id"))
+                    .toList();
+        }
+        assertThat(events).hasSize(expected.at("/summary/event_count").asInt() + 1);
+        assertThat(events)
+                .map(event -> event.path("event_id"))
+                .containsAll(expected.at("/summary/tips").values());
+        assertThat(new String(events.getLast().path("encoded").binaryValue(), ISO_8859_1))
+                .contains("org.dunmore.weft.erasure");
+        assertThat(summary.path("state_digest")).isEqualTo(expected.at("/summary/state_digest"));
     }
 
     private static void assertSessionContinues(JsonClient alice, JsonNode expected) {
