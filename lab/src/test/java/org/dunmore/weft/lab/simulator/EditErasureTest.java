@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The user of server 1 edits a message, which the creator then redacts. */
 class EditErasureTest {
@@ -41,6 +44,22 @@ class EditErasureTest {
             assertThat(editIds).as("edits on server %d", index).allMatch(id -> fixture.isErased(index, id));
             assertThat(otherIds).noneMatch(id -> fixture.isErased(index, id));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the erasure of an original starts the search for its edits",
+            withExceptions = AssertionFailedError.class)
+    void editThatFollowsTheErasureIsErased() {
+        EventId originalId = fixture.sendMessage(1);
+        fixture.redactEvent(1, originalId);
+        simulation.runFor(60_000);
+
+        EventId editId = sendRelation(fixture.getUser(1), "m.replace", originalId);
+        simulation.checker.erasures.exemptEvent(editId);
+        simulation.runFor(1_800_000);
+
+        assertThat(fixture.isErased(1, editId)).as("the edit is erased").isTrue();
     }
 
     private EventId sendRelation(SimulatedUser sender, String type, EventId parentId) {

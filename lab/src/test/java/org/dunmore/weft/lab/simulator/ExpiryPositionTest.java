@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.EvictedHistory;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A message's expiry does not depend on its position in one server's log. Servers 0 and 1 are members. */
 class ExpiryPositionTest {
@@ -142,6 +146,48 @@ class ExpiryPositionTest {
 
         assertThat(List.of(isShown(0, earlyId), isShown(0, expiredId), isShown(0, missedId)))
                 .containsExactly(false, false, true);
+    }
+
+    @Test
+    void hostileMemberHidesNoRecentMessageFromANewServer() {
+        setPolicy();
+        EventId messageId = fixture.sendMessage(0);
+        List<Message> forgedAnswers = new ArrayList<>();
+        ByteWriter payload = new ByteWriter().writeVarint(1);
+        fixture.getServer(0).getIdentity().certificate().key().write(payload);
+        payload.writeVarint(Integer.MAX_VALUE);
+        Fixture.rewriteMessages(fixture.getServer(0), message -> {
+            if (message instanceof Message.Pull pull && pull.subject() == Message.PullSubject.EXPIRY) {
+                forgedAnswers.add(new Message.Pull(pull.roomId(), pull.subject(), pull.step(), payload.toByteArray()));
+                return forgedAnswers.getLast();
+            }
+            return message;
+        });
+        fixture.restartServer(0, _ -> {});
+        fixture.getServer(1).kill();
+        simulation.runFor(30_000);
+
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
+        simulation.runFor(5000);
+
+        assertThat(forgedAnswers).isNotEmpty();
+        assertThat(isShown(2, messageId)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a bundle does not say what has expired", withExceptions = AssertionFailedError.class)
+    void serverThatJoinsByABundleHidesAnExpiredMessage() {
+        setPolicy();
+        EventId messageId = fixture.sendMessage(0);
+        awaitExpiry(messageId);
+        fixture.splitNetwork(2);
+        fixture.setMembership(0, 2, "invite");
+        simulation.runFor(60_000);
+
+        BundleTransport.importBundle(fixture, 2, BundleTransport.exportBundle(fixture, 0, 2, false));
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()));
+
+        assertThat(isShown(2, messageId)).as("the expired message is shown").isFalse();
     }
 
     private void setPolicy() {

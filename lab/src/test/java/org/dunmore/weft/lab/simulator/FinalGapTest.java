@@ -102,6 +102,21 @@ class FinalGapTest {
     }
 
     @Test
+    @ExpectedToFail(value = "no intact event names the inviter", withExceptions = AssertionError.class)
+    void messageOfAUserWithADestroyedInviteIsSentAgain() {
+        SimulatedUser latecomer = server.getUser("latecomer");
+        simulation.awaitResult(fixture.getUser(0).setMembership(fixture.roomId(), latecomer, "invite"));
+        simulation.awaitResult(latecomer.joinRoom(fixture.roomId()));
+        fillDestroyedSegment();
+        fixture.setJoinRule("invite");
+        sendText(latecomer, "local");
+
+        rebuildWithFinalGap();
+
+        assertThat(listTexts()).contains("local");
+    }
+
+    @Test
     void userWithADestroyedJoinWhoLeftLaterHasLeftAgain() {
         SimulatedUser latecomer = server.getUser("latecomer");
         simulation.awaitResult(latecomer.joinRoom(fixture.roomId()));
