@@ -15,6 +15,7 @@ import {
 
 export const RANKED_VERSION = "org.dunmore.weft.1";
 export const REGISTER_VERSION = "org.dunmore.weft.2";
+export const CORRECTED_VERSION = "org.dunmore.weft.3";
 
 /** @typedef {import("./content.js").Content} Content */
 /** @typedef {(type: string, stateKey: string) => Content | undefined} StateLookup */
@@ -54,7 +55,9 @@ function listAlteredEntries(before, after, names = Object.keys({ ...before, ...a
 /** Rules 1.2 to 1.4. @param {Content} content */
 export function authorizeRoot({ room_version: version = "12", additional_creators: creators = [] }) {
   return (
-    ["12", RANKED_VERSION, REGISTER_VERSION].includes(version) && Array.isArray(creators) && creators.every(isUserId)
+    ["12", RANKED_VERSION, REGISTER_VERSION, CORRECTED_VERSION].includes(version) &&
+    Array.isArray(creators) &&
+    creators.every(isUserId)
   );
 }
 
@@ -67,7 +70,8 @@ export class AuthorizationRules {
   constructor(rootSender, rootContent) {
     this.rootSender = rootSender;
     this.isRanked = rootContent.room_version === RANKED_VERSION;
-    this.hasRegisters = rootContent.room_version === REGISTER_VERSION;
+    this.hasCorrections = rootContent.room_version === CORRECTED_VERSION;
+    this.hasRegisters = this.hasCorrections || rootContent.room_version === REGISTER_VERSION;
     this.isFederated = rootContent["m.federate"] !== false;
     /** @type {Set<string>} */
     this.creators = new Set([rootSender, ...(rootContent.additional_creators ?? [])]);

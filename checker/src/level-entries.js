@@ -44,11 +44,12 @@ export function listEntries(levels) {
 }
 
 /** @param {Content} delta @param {Content} levels Of the state before. @returns {Entry[]} */
-export function listChangedEntries(delta, levels) {
+export function listChangedEntries(delta, levels, hasCorrections = false) {
+  const defaultLevel = (hasCorrections && "users_default" in delta ? delta : levels).users_default ?? 0;
   return listEntries(delta)
     .filter(({ section, name, level }) => (findLevel(levels, section, name) ?? null) !== level)
     .map((entry) => {
-      const sectionDefault = entry.section === "users" ? (levels.users_default ?? 0) : -Infinity;
+      const sectionDefault = entry.section === "users" ? defaultLevel : -Infinity;
       return {
         ...entry,
         effectiveLevel: entry.level ?? (entry.section ? sectionDefault : PROPERTY_DEFAULTS[entry.name]),

@@ -2,6 +2,7 @@
 import { CREATE, JOIN_RULES, POWER_LEVELS, REDACTION, THIRD_PARTY_INVITE } from "./event-types.js";
 import { getServerName } from "./identifiers.js";
 import { mayChangeTarget, PROPERTY_DEFAULTS } from "./level-entries.js";
+import { hasGrant, readCorrectedEntry } from "./register-corrections.js";
 import { isRemoval } from "./register-operations.js";
 
 /** @typedef {import("./register-operations.js").Operation} Operation */
@@ -25,13 +26,22 @@ import { isRemoval } from "./register-operations.js";
  * @property {(other: import("./state.js").StateEvent) => boolean} precedesOrEquals
  */
 
+/** @typedef {{isSender?: boolean, includesUndecided?: boolean, inherits?: boolean, defaultName?: string}} ReadOptions */
+
 /** What one event reads at one moment. */
-class Reader {
-  /** @param {Snapshot} snapshot @param {Subject} subject */
-  constructor(snapshot, subject) {
+export class Reader {
+  /** @param {Snapshot} snapshot @param {Subject} subject @param {boolean} isFinal Whether it reads for a final check. */
+  constructor(snapshot, subject, isFinal = false) {
+    this.isFinal = isFinal;
+    this.hasCorrections = snapshot.table.hasCorrections;
     this.snapshot = snapshot;
     this.table = snapshot.table;
     this.subject = subject;
+  }
+
+  /** @param {Operation} operation */
+  isStanding(operation) {
+    return isStanding(this.snapshot, operation);
   }
 
   /** @param {Register} register @param {(write: Operation) => boolean} isBase */
@@ -54,10 +64,11 @@ class Reader {
 
   /**
    * @param {string} section @param {string} name
-   * @param {{isSender?: boolean, includesUndecided?: boolean, inherits?: boolean, defaultName?: string}} options
+   * @param {ReadOptions} options
    * @returns {number[]}
    */
   readEntry(section, name, options = {}) {
+    if (this.hasCorrections) return readCorrectedEntry(this, section, name, options);
     const { getStatus } = this.snapshot;
     const register = this.table.getRegister(section, name);
     const skippedStatuses = options.isSender ? ["canceled"] : ["canceled", "overridden"];
@@ -108,7 +119,9 @@ class Reader {
   /** @param {Register} register */
   hasRivalBesideValidBase(register) {
     const { getStatus } = this.snapshot;
-    const base = this.findBase(register, (write) => ["valid", "undecided"].includes(getStatus(write)));
+    const base = this.findBase(register, (write) =>
+      this.hasCorrections ? this.isStanding(write) : ["valid", "undecided"].includes(getStatus(write)),
+    );
     if (!base || getStatus(base) !== "valid") return false;
     return this.listRivals(register, base).some(({ event }) => !event.hasAncestor(base.event));
   }
@@ -151,7 +164,10 @@ class Reader {
       register,
       (write) => snapshot.getStatus(write) === "valid" || (isPermissive(write) && isStanding(snapshot, write)),
     );
-    return (base ? isPermissive(base) : admitsWithoutBase) && !this.listRivals(register, base).some(isExcluding);
+    return (
+      ((base ? isPermissive(base) : admitsWithoutBase) && !this.listRivals(register, base).some(isExcluding)) ||
+      (this.hasCorrections && hasGrant(this, register, isPermissive, isExcluding))
+    );
   }
 
   /** @param {string} userId */
@@ -187,14 +203,18 @@ class Reader {
 }
 
 /** @param {Snapshot} snapshot @param {Operation} operation */
-export function createReader(snapshot, { event, stateBefore, entry }) {
-  return new Reader(snapshot, {
-    sender: event.sender,
-    writesOwnLevel: entry?.section === "users" && entry.name === event.sender,
-    stateBefore,
-    follows: (other) => other.depth < event.depth && event.hasAncestor(other),
-    precedesOrEquals: (other) => other === event || (other.depth > event.depth && other.hasAncestor(event)),
-  });
+export function createReader(snapshot, { event, stateBefore, entry }, isFinal = false) {
+  return new Reader(
+    snapshot,
+    {
+      sender: event.sender,
+      writesOwnLevel: entry?.section === "users" && entry.name === event.sender,
+      stateBefore,
+      follows: (other) => other.depth < event.depth && event.hasAncestor(other),
+      precedesOrEquals: (other) => other === event || (other.depth > event.depth && other.hasAncestor(event)),
+    },
+    isFinal,
+  );
 }
 
 /** @param {Snapshot} snapshot @param {Operation} operation @returns {boolean} */
@@ -202,16 +222,26 @@ function isStanding(snapshot, operation) {
   const status = snapshot.getStatus(operation);
   if (status !== "undecided") return status === "valid";
   const result =
-    snapshot.standingResults.get(operation) ?? checkOperation(snapshot, operation, operation.initialLevel) === "valid";
+    snapshot.standingResults.get(operation) ??
+    checkOperation(snapshot, operation, operation.initialLevel, "standing") === "valid";
   snapshot.standingResults.set(operation, result);
   return result;
 }
 
-/** Returns the status that the check gives. @param {Snapshot} snapshot @param {Operation} operation @param {number} queueLevel @returns {Status} */
-export function checkOperation(snapshot, operation, queueLevel) {
+/**
+ * Returns the status that the check gives.
+ * @param {Snapshot} snapshot @param {Operation} operation @param {number} queueLevel
+ * @param {"ordinary" | "standing" | "final"} purpose @returns {Status}
+ */
+export function checkOperation(snapshot, operation, queueLevel, purpose = "ordinary") {
   const { event, senderJoin, entry } = operation;
-  const reader = createReader(snapshot, operation);
-  if (senderJoin && (!isStanding(snapshot, senderJoin) || reader.listPresenceRivals(senderJoin).some(isRemoval))) {
+  const reader = createReader(snapshot, operation, purpose === "final");
+  /** @param {Operation} join */
+  const suffices = (join) =>
+    reader.hasCorrections && entry && purpose === "standing"
+      ? snapshot.getStatus(join) !== "canceled"
+      : isStanding(snapshot, join);
+  if (senderJoin && (!suffices(senderJoin) || reader.listPresenceRivals(senderJoin).some(isRemoval))) {
     return "canceled";
   }
   const level = Math.min(queueLevel, reader.getSenderLevel());
@@ -282,6 +312,8 @@ export function checkRedaction(snapshot, redaction, needsRedactLevel) {
   const reader = new Reader(snapshot, redaction);
   const join = reader.findBase(snapshot.table.getRegister("presence", redaction.sender), () => true);
   const initialReader = new Reader({ ...snapshot, getStatus: () => "undecided" }, redaction);
+  // The initial level is that of the cited write alone.
+  initialReader.hasCorrections = false;
   const level = Math.min(initialReader.getSenderLevel(true), reader.getSenderLevel());
   return (
     join !== undefined &&

@@ -71,6 +71,11 @@ export class OperationTable {
   #registersByGroup = new Map();
   #registerCount = 0;
 
+  /** @param {boolean} hasCorrections */
+  constructor(hasCorrections) {
+    this.hasCorrections = hasCorrections;
+  }
+
   /** @param {string} group @param {string} name */
   getRegister(group, name) {
     const registers = this.#registersByGroup.get(group) ?? new Map();
@@ -121,7 +126,9 @@ export class OperationTable {
       for (const [register] of values) register.writes.push(operation);
     };
     addOperation(kind, this.#listValues(event, kind));
-    for (const entry of hasEmptyKey(event, POWER_LEVELS) ? listChangedEntries(event.content, levels) : []) {
+    for (const entry of hasEmptyKey(event, POWER_LEVELS)
+      ? listChangedEntries(event.content, levels, this.hasCorrections)
+      : []) {
       const value = isUserLevel(entry) ? entry.effectiveLevel : -entry.effectiveLevel;
       addOperation(
         isUserLevel(entry) ? "level" : "threshold",

@@ -22,11 +22,11 @@ const MAX_CACHED_LEVELS = 256;
 /** @type {Resolution} */
 const EMPTY_RESOLUTION = { history: undefined, eventCount: 0, decisionIndexes: undefined };
 
-/** @param {Operation} operation @param {number} level @returns {QueueItem} */
-function createItem(operation, level) {
+/** @param {Operation} operation @param {number} level @param {boolean} hasCorrections @returns {QueueItem} */
+function createItem(operation, level, hasCorrections) {
   const { kind, entry, event } = operation;
   let phase = kind === "join" ? 1 : 3;
-  if (kind === "level" && entry?.level === level) phase = 0;
+  if (kind === "level" && (hasCorrections ? entry?.effectiveLevel : entry?.level) === level) phase = 0;
   if (kind === "level" && entry?.name === event.sender) phase = 2;
   return { operation, level, phase: operation.isLate ? 4 : phase, isConfirmation: false };
 }
@@ -48,7 +48,6 @@ function insertItem(queue, item) {
 }
 
 export class RegisterResolver {
-  table = new OperationTable();
   /** Index 0 stands for no decision. @type {Decision[]} */
   #decisions = new Array(1);
   /** By `entryWinners`. @type {Map<PersistentArray, import("./content.js").Content>} */
@@ -60,6 +59,7 @@ export class RegisterResolver {
   /** @param {import("./authorization.js").AuthorizationRules} rules */
   constructor(rules) {
     this.#rules = rules;
+    this.table = new OperationTable(rules.hasCorrections);
   }
 
   /** @param {State} state */
@@ -198,6 +198,7 @@ export class RegisterResolver {
 
   /** @param {Operation[]} operations @param {Resolution} base Has the decisions of all other operations. */
   #runQueue(operations, base) {
+    const { hasCorrections } = this.table;
     const replayed = new Set(operations);
     /** @type {Map<Operation, Decision>} */
     const decisions = new Map();
@@ -208,7 +209,10 @@ export class RegisterResolver {
       });
     }
     const queue = operations
-      .flatMap((operation) => [createItem(operation, operation.initialLevel), ...this.#listClaims(operation)])
+      .flatMap((operation) => [
+        createItem(operation, operation.initialLevel, hasCorrections),
+        ...this.#listClaims(operation),
+      ])
       .sort(compareItems)
       .reverse();
     while (queue.length > 0) {
@@ -225,14 +229,15 @@ export class RegisterResolver {
         : Math.min(level, createReader(snapshot, claimant ?? operation).getSenderLevel(true));
       let status = checkOperation(snapshot, claimant ?? operation, minLevel);
       if (status !== "canceled" && minLevel < level) {
-        insertItem(queue, claimant ? { ...item, level: minLevel } : createItem(operation, minLevel));
+        insertItem(queue, claimant ? { ...item, level: minLevel } : createItem(operation, minLevel, hasCorrections));
         continue;
       }
       if (claimant) {
         if (status !== "canceled") decisions.set(operation, { status: "valid", item });
         continue;
       }
-      if (status === "valid" && !outranksInheritedLevel(snapshot, operation, level)) status = "canceled";
+      if (hasCorrections && status !== "canceled") status = checkOperation(snapshot, operation, level, "final");
+      else if (status === "valid" && !outranksInheritedLevel(snapshot, operation, level)) status = "canceled";
       decisions.set(operation, { status, item });
       const confirmation = this.#findConfirmation({ status, item });
       if (confirmation) insertItem(queue, confirmation);

@@ -13,6 +13,8 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Compares the resolutions with the checker's, which were written from docs/spec/resolution.md and docs/spec/registers.md alone. */
@@ -40,9 +42,10 @@ class CheckerAgreementTest {
         assertAgreement(directory, RandomGraphExport::exportDeputySplit);
     }
 
-    @Test
-    void agreesOnRegisters(@TempDir Path directory) throws IOException, InterruptedException {
-        assertAgreement(directory, seed -> RandomGraphExport.exportRegisterHistory(RoomVersion.WEFT_2, seed));
+    @ParameterizedTest
+    @EnumSource(names = {"WEFT_2", "WEFT_3"})
+    void agreesOnRegisters(RoomVersion version, @TempDir Path directory) throws IOException, InterruptedException {
+        assertAgreement(directory, seed -> RandomGraphExport.exportRegisterHistory(version, seed));
     }
 
     private static void assertAgreement(Path directory, IntFunction<ObjectNode> exporter)
