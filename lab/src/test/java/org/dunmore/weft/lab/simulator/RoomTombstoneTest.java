@@ -16,6 +16,7 @@ import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The user of server 2 has forgotten the room, and that server deletes its copy. */
 class RoomTombstoneTest {
@@ -224,18 +225,39 @@ class RoomTombstoneTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void formerMemberOfAnEarlierReleaseReturnsNoOutdatedCopy(boolean namesPresentMember) {
-        Fixture.rewriteMessages(
-                fixture.getServer(0),
-                message -> message instanceof Message.RoomList list
-                        ? new Message.RoomList(list.rooms(), list.nextCursor(), list.knownForMillis(), List.of())
-                        : message);
-        fixture.restartServer(0, _ -> {});
+        omitDepartedRooms();
         if (!namesPresentMember) {
             fixture.setMembership(1, 1, "leave");
             fixture.awaitConvergence(0, 1, 2);
         }
 
         assertNoCopyReturnsFromAFormerMember(!namesPresentMember);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a member could show that the copy is outdated", withExceptions = AssertionError.class)
+    void outdatedCopyWhoseMembersAreGoneIsDeleted() {
+        omitDepartedRooms();
+        fixture.setMembership(0, 0, "leave");
+        fixture.awaitConvergence(0, 1, 2);
+        leaveAndDelete();
+        fixture.getServer(1).kill();
+
+        fixture.restartServer(2, _ -> {});
+        simulation.createRoom(simulation.selectServers(0, 2));
+        simulation.runFor(120_000);
+
+        assertThat(server.findRoom(fixture.roomId())).as("the outdated copy").isNull();
+    }
+
+    /** Makes server 0 list its rooms as 0.4.0 does. */
+    private void omitDepartedRooms() {
+        Fixture.rewriteMessages(
+                fixture.getServer(0),
+                message -> message instanceof Message.RoomList list
+                        ? new Message.RoomList(list.rooms(), list.nextCursor(), list.knownForMillis(), List.of())
+                        : message);
+        fixture.restartServer(0, _ -> {});
     }
 
     @Test
