@@ -1,11 +1,20 @@
 package org.dunmore.weft.server.client;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import java.util.List;
+import org.dunmore.weft.core.crypto.CertificateAuthority;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.core.event.Decline;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.view.Declines;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -130,6 +139,31 @@ class UpgradeMoveTest extends UpgradeFixture {
 
         assertThat(guest.get("/sync").assertOk().at("/rooms/invite").propertyNames())
                 .containsExactly(newId);
+    }
+
+    @Test
+    void nextUpgradeDoesNotRepeatAnInviteWhoseCopyIsDeclined() {
+        creator.changeMembership(roomId, "invite", guest.id).assertOk();
+        String middleId = upgradeAndMove(roomId);
+        CertificateAuthority authority = new CertificateAuthority(SigningKey.generate());
+        SigningKey key = SigningKey.generate();
+        ServerIdentity signer =
+                new ServerIdentity(authority.issueCertificate(east.serverName, key.getPublicKey(), 1), key);
+        ApiFixture.runOnLoop(() -> {
+            Room room = west.getRoom(middleId);
+            StateEvent invite = requireNonNull(room.getCurrentState().get(EventTypes.MEMBER, guest.id));
+            west.rooms.authorErasure(
+                    room,
+                    Decline.signDecline(signer, room.getId(), guest.id, invite.getId())
+                            .createBody());
+            assertThat(Declines.indexEvent(
+                            west.store, authority.getTrustRoot(), room, room.getEvent(room.getLength() - 1)))
+                    .isEqualTo(invite);
+        });
+        String lastId = upgradeRoom(creator, middleId);
+
+        assertThat(readValue(lastId, "m.room.member/" + guest.id, "/membership"))
+                .isEmpty();
     }
 
     @Test

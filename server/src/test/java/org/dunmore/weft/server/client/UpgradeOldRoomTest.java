@@ -6,11 +6,11 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The effects of an old room's later events on its replacements, and the reverse. */
@@ -35,7 +35,6 @@ class UpgradeOldRoomTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the late leave wins, as the rejoin is excluded", withExceptions = AssertionError.class)
     void rejoinAfterAConcurrentLeaveStaysInTheReplacement() {
         putState(creator, roomId, EventTypes.JOIN_RULES, "{'join_rule':'public'}");
         federation.exchangeEvents();
@@ -53,7 +52,6 @@ class UpgradeOldRoomTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "only the upgrader can undo a backward ban", withExceptions = AssertionError.class)
     void canceledBanIsUndoneAfterTheUpgraderHasLeftTheOldRoom() {
         String newId = upgradeAndMove(roomId);
         creator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
@@ -72,7 +70,6 @@ class UpgradeOldRoomTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a replacement's first levels count as a copy", withExceptions = AssertionError.class)
     void closingTheOldRoomKeepsTheLevelsOfAManualReplacement() {
         String newId = creator.createRoom("""
                 {'creation_content':{'predecessor':{'room_id':'%s'}},
@@ -87,6 +84,90 @@ class UpgradeOldRoomTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(readValue(newId, EventTypes.POWER_LEVELS, "/events_default")).isEqualTo("50");
+    }
+
+    @Test
+    void tombstoneAloneKeepsTheLevelsOfAManualReplacement() {
+        String newId = creator.createRoom("""
+                {'creation_content':{'predecessor':{'room_id':'%s'}},
+                'power_level_content_override':{'events_default':20}}""".formatted(roomId));
+        putState(creator, roomId, TOMBSTONE, "{'replacement_room':'%s'}".formatted(newId));
+        federation.awaitQuiescence();
+        String lastId = upgradeRoom(creator, newId);
+        federation.awaitQuiescence();
+
+        assertThat(readValue(lastId, EventTypes.POWER_LEVELS, "/events_default"))
+                .isEqualTo("20");
+    }
+
+    @Test
+    void unbanReachesTheClosedRoomOfAConcurrentUpgrade() {
+        String oldId = createRoom(DEFAULT_VERSION, 100);
+        federation.splitOff(north);
+        String westId = upgradeRoom(creator, oldId);
+        String northId = upgradeRoom(admin, oldId);
+        federation.healSplit();
+        federation.awaitQuiescence();
+        boolean isWestClosed =
+                !readValue(westId, TOMBSTONE, "/replacement_room").isEmpty();
+        String closedId = isWestClosed ? westId : northId;
+        String remainingId = isWestClosed ? northId : westId;
+        awaitValue(closedId, TOMBSTONE, "/replacement_room", remainingId);
+        // The server of the closed room's upgrader receives the old room's ban before that of the closed room.
+        federation.isolateServers();
+        moderator.changeMembership(remainingId, "ban", member.id).assertOk();
+        federation.awaitQuiescence();
+        (isWestClosed ? west : north).pullFrom(east, oldId);
+        federation.awaitQuiescence();
+        assertThat(getState(isWestClosed ? creator : admin, closedId, "m.room.member/" + member.id)
+                        .path("membership")
+                        .asString(""))
+                .as("the closed room before the backward copy arrives")
+                .isEqualTo("join");
+        federation.healSplit();
+        awaitMembership(closedId, member, "ban");
+        federation.awaitQuiescence();
+        moderator.changeMembership(remainingId, "unban", member.id).assertOk();
+        federation.awaitQuiescence();
+
+        assertThat(Stream.of(oldId, closedId, remainingId).map(id -> readMembership(id, member)))
+                .containsOnly("leave");
+    }
+
+    @Test
+    void lateBanIsCopiedAfterItsSenderAndTheUpgraderHaveLeft() {
+        federation.splitOff(east);
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        moderator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, admin, "join");
+        awaitMembership(newId, member, "join");
+        creator.post("/rooms/" + newId + "/leave", "{}").assertOk();
+        federation.exchangeEvents();
+        north.pullFrom(east, roomId);
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(getState(admin, newId, "m.room.member/" + member.id)
+                        .path("membership")
+                        .asString(""))
+                .isEqualTo("ban");
+    }
+
+    @Test
+    void avatarIsCopiedWithinTwentySecondsAfterManyRunsWithoutItsFile() {
+        west.gateway.unverifiedFileIds.add("avatar");
+        putState(creator, roomId, "m.room.avatar", "{'url':'mxc://b.test/avatar'}");
+        String newId = upgradeAndMove(roomId);
+        federation.awaitQuiescence();
+        for (int index = 0; index < 10; index++) {
+            putState(creator, newId, TOPIC, "{'topic':'%d'}".formatted(index));
+            ApiFixture.awaitScheduledTasks(300);
+        }
+        ApiFixture.runOnLoop(west.gateway.unverifiedFileIds::clear);
+        ApiFixture.awaitScheduledTasks(15_000);
+
+        awaitValue(newId, "m.room.avatar", "/url", "mxc://b.test/avatar");
     }
 
     private String readMembership(String id, User user) {

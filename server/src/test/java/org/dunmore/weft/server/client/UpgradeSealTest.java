@@ -7,41 +7,75 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seals of one user in both an old room and its replacement. */
 @Tag("slow")
 class UpgradeSealTest extends UpgradeFixture {
     private final String roomId = createRoom(DEFAULT_VERSION, 150);
     private final String sealKey = EventTypes.SEAL + "/user:" + member.id;
+    private String newId = "";
+    private String sealedEventId = "";
 
     @Test
     void sealInTheReplacementHidesALaterMessage() {
-        assertThat(readSealedMessageStatus(false)).isEqualTo(404);
+        upgradeAndSeal();
+        assertMessageStatus(404);
     }
 
     @Test
-    @ExpectedToFail(value = "the copy has the void message in its past", withExceptions = AssertionError.class)
     void copyOfAConcurrentSealRevealsNoSealedMessage() {
-        assertThat(readSealedMessageStatus(true)).isEqualTo(404);
+        federation.splitOff(east);
+        putState(moderator, roomId, sealKey, "{'sealed':true}");
+        upgradeAndSeal();
+        assertMessageStatus(404);
     }
 
-    private int readSealedMessageStatus(boolean sealsOldRoom) {
-        federation.splitOff(east);
-        if (sealsOldRoom) {
-            putState(moderator, roomId, sealKey, "{'sealed':true}");
-        }
-        String newId = upgradeRoom(creator, roomId);
+    @Test
+    void laterSealOfTheOldRoomRevealsNothingAndEndsWithALiftInTheReplacement() {
+        upgradeAndSeal();
+        assertMessageStatus(404);
+        putState(creator, roomId, sealKey, "{'sealed':true,'reason':'spam'}");
+        assertMessageStatus(404);
+
+        putState(admin, newId, sealKey, "{'sealed':false}");
+        assertMessageStatus(200);
+        assertThat(readValue(newId, sealKey, "/sealed")).isEqualTo("false");
+    }
+
+    @Test
+    void redactedReasonOfACopiedSealRevealsNothingAndTheOldRoomCanStillLiftIt() {
+        newId = upgradeAndMove(roomId);
+        federation.splitOff(east, north);
+        putState(admin, roomId, sealKey, "{'sealed':true,'reason':'private'}");
+        federation.awaitQuiescence();
+        sealedEventId = member.sendText(newId, "spam").getString("event_id");
+        // The upgrader's server must receive the copy first, or it writes one that has the message in its past.
+        west.pullFrom(north, newId);
+        assertMessageStatus(404);
+
+        redactState(admin, roomId, sealKey);
+        assertMessageStatus(404);
+        assertThat(readValue(newId, sealKey, "/reason")).isEmpty();
+        putState(admin, roomId, sealKey, "{'sealed':false}");
+        assertMessageStatus(200);
+    }
+
+    private void upgradeAndSeal() {
+        newId = upgradeRoom(creator, roomId);
         awaitMembership(newId, admin, "join");
         awaitMembership(newId, member, "join");
         federation.awaitQuiescence();
         federation.isolateServers();
         putState(admin, newId, sealKey, "{'sealed':true}");
-        String eventId = member.sendText(newId, "spam").getString("event_id");
+        sealedEventId = member.sendText(newId, "spam").getString("event_id");
         federation.splitOff(east);
         federation.awaitQuiescence();
+    }
+
+    private void assertMessageStatus(int expectedStatus) {
         federation.healSplit();
         federation.awaitQuiescence();
-        return creator.get("/rooms/" + newId + "/event/" + eventId).status();
+        assertThat(creator.get("/rooms/" + newId + "/event/" + sealedEventId).status())
+                .isEqualTo(expectedStatus);
     }
 }

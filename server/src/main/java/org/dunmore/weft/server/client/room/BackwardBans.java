@@ -80,6 +80,6 @@ record BackwardBans(Room room, WriteIndex replacement) {
                 content,
                 original.event().getId(),
                 original.event().getSender(),
-                false);
+                membership != Membership.BAN);
     }
 }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.room;
 
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
@@ -151,12 +152,12 @@ record CopyMark(ObjectNode json) {
         return json.has("backward");
     }
 
-    /** Returns whether this marks a backward copy whose {@code basis} names a room that {@code roomFinder} finds. */
-    boolean isBackwardFrom(Function<RoomId, @Nullable Room> roomFinder) {
+    /** Returns whether this marks a backward copy whose {@code basis} names a room that {@code roomFilter} accepts. */
+    boolean isBackwardFrom(Predicate<RoomId> roomFilter) {
         return isBackward()
                 && json.path("basis").propertyStream().anyMatch(entry -> {
                     RoomId roomId = UpgradeLinks.parseRoomId(entry.getKey());
-                    return roomId != null && roomFinder.apply(roomId) != null;
+                    return roomId != null && roomFilter.test(roomId);
                 });
     }
 

@@ -116,14 +116,25 @@ final class EntryMerger {
             return false;
         }
         // A user's own join or leave is the last word on that user's earlier ones, and on invites. A move is not the
-        // user's.
+        // user's, unless it follows from that user's later join of the old room.
         return (StateWrite.isOwnMembership(newer.event())
-                        && !RoomMoves.isMove(newer.room(), newer.event())
+                        && (!RoomMoves.isMove(newer.room(), newer.event()) || isFollowedByJoin(older))
                         && (StateWrite.isOwnMembership(older.event()) || older.admitsUser()))
                 || isKnown(register, older, newer.room(), newer.event().getFrontierAfter());
     }
 
-    /** Returns whether {@code frontier} of {@code room} follows {@code write}, or a copy that has its effect. */
+    /** Returns whether {@code write} is a leave after which its user has joined that room again, and no later room refuses that. */
+    private boolean isFollowedByJoin(StateWrite write) {
+        WriteIndex index = graph.getIndex(write.room());
+        return write.event().getMembership() == Membership.LEAVE
+                && index.streamEvents(new WriteIndex.Key(write.event()))
+                        .anyMatch(join -> join.event().getMembership() == Membership.JOIN
+                                && write.isIncludedIn(join.event().getFrontierBefore())
+                                && index.isValid(join)
+                                && isRemaining(join, 0));
+    }
+
+    /** Returns whether {@code frontier} of {@code room} follows {@code write}, a copy that has its effect, or a receipt for it. */
     private boolean isKnown(CopiedRegister register, StateWrite write, Room room, int frontier) {
         if (room.equals(write.room())) {
             return write.isIncludedIn(frontier);
@@ -133,7 +144,12 @@ final class EntryMerger {
         return (predecessor != null && isKnown(register, write, predecessor, node.predecessorFrontier()))
                 || graph.getIndex(room)
                         .streamEvents(register.key())
-                        .anyMatch(copy -> copy.isIncludedIn(frontier) && hasEffectOf(register, copy, write));
+                        .anyMatch(copy -> copy.isIncludedIn(frontier) && hasEffectOf(register, copy, write))
+                || graph.getIndex(room)
+                        .streamSealReceipts(register.key())
+                        .filter(receipt -> receipt.isIncludedIn(frontier))
+                        .map(StateWrite::findMark)
+                        .anyMatch(mark -> mark != null && mark.coversWrite(write));
     }
 
     /** An erased event has lost its mark, so an erased ban or seal can be a copy of any. */

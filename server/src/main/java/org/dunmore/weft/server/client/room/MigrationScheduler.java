@@ -260,7 +260,7 @@ final class MigrationScheduler {
                     .thenCompose(_ -> move)
                     .thenRun(() -> {
                         if (reconciler.awaitsFiles()) {
-                            throw MatrixException.createForbiddenError(
+                            throw MatrixException.createNotFoundError(
                                     "a copy omits a file whose citation in " + roomId + " is not verified");
                         }
                     });

@@ -130,7 +130,35 @@ final class StateCopier {
                 || !restrictions.isEmpty()
                 || ((!original.room().equals(target) || targetIndex.isCopy(current))
                         && isOutdated(current, original, content));
+        if (isNeeded && current != null && original.isBanOrSeal() && isManualSeal(current)) {
+            return new KeyChange(createSealReceipt(key, current, original, restrictions), null, Set.of());
+        }
         return createKeyChange(key, current, original, content, restrictions, isNeeded);
+    }
+
+    private static boolean isManualSeal(StateWrite write) {
+        return write.isBanOrSeal() && !write.isAutomaticSeal();
+    }
+
+    /**
+     * A seal that replaced {@code current} would have the void events in its past, and reveal them. A receipt has only the mark of that
+     * copy, so that a later lift follows {@code restrictions}, and {@code current} stays a copy after a redaction.
+     */
+    private @Nullable Copy createSealReceipt(
+            WriteIndex.Key key, StateWrite current, StateWrite original, List<StateWrite> restrictions) {
+        if (restrictions.isEmpty() && (!targetIndex.isCopy(current) || targetIndex.isAttestedCopy(current))) {
+            return null;
+        }
+        CopyMark mark = createMark(key.createReceiptKey(), original, restrictions)
+                .attestCopies(false, targetIndex.streamEvents(key).filter(targetIndex::isCopy));
+        String senderId = restrictions.isEmpty() ? null : findLateSender(restrictions.getFirst());
+        return new Copy(
+                WriteIndex.SEAL_RECEIPT_TYPE,
+                key.stateKey(),
+                JsonFields.createObject().set(CopyMark.PROPERTY, mark.json()),
+                original.event().getId(),
+                senderId,
+                senderId == null);
     }
 
     private static boolean hasAlgorithm(@Nullable StateWrite write) {
@@ -183,7 +211,7 @@ final class StateCopier {
         } else {
             membership = Membership.INVITE;
             original = admission;
-            isNeeded = !isAdmitted && !isDeclined(admission);
+            isNeeded = !isAdmitted && !isDeclined(key, admission);
         }
         CopyContent content = CopyContent.createForMember(context, links, original, membership);
         KeyChange change = createKeyChange(
@@ -408,9 +436,16 @@ final class StateCopier {
                 : null;
     }
 
-    private boolean isDeclined(StateWrite invite) {
-        return Declines.isDeclined(context.store(), invite.event())
-                && invite.room().getCurrentState().getMembership(invite.event().getStateKey()) != Membership.JOIN;
+    /** Returns whether the user has declined {@code admission} or a copy of it, and has not joined that room anyway. */
+    private boolean isDeclined(WriteIndex.Key key, StateWrite admission) {
+        return Stream.concat(
+                        Stream.of(admission),
+                        graph.listIndexes().stream()
+                                .filter(index -> !index.equals(targetIndex))
+                                .flatMap(index -> streamNewestCopies(index, key, admission)
+                                        .limit(1)))
+                .anyMatch(invite -> Declines.isDeclined(context.store(), invite.event())
+                        && invite.room().getCurrentState().getMembership(key.stateKey()) != Membership.JOIN);
     }
 
     private @Nullable String findLateSender(StateWrite write) {

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.room;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,7 +94,7 @@ final class StateReconciler {
         private final List<String> upgraderIds;
         private final UpgradeGraph graph;
         private final StateCopier copier;
-        private @Nullable List<String> highestMemberIds;
+        private final Map<Room, List<String>> highestMemberIdsByRoom = new HashMap<>();
 
         Run(Room target, List<String> upgraderIds) {
             this.target = target;
@@ -191,7 +192,10 @@ final class StateReconciler {
                     || target.getCurrentState().getPowerLevels().permitsRedaction(userId);
         }
 
-        /** Only the target's own upgrader lends it authority: another one's would raise the rights of a rival upgrader. */
+        /**
+         * Only the target's own upgrader lends it the authority for a ban: another user's would raise the rights of a rival upgrader. Any
+         * server may undo one.
+         */
         CompletableFuture<Void> reconcileBackwardBans(Room room, String upgraderId) {
             if (!room.getServers().isJoined(context.serverName())) {
                 return CompletableFuture.completedFuture(null);
@@ -201,7 +205,9 @@ final class StateReconciler {
                 for (int count = 0; count < MAX_COPIES_PER_KEY; count++) {
                     StateCopier.Copy copy = bans.createCopy(userId);
                     if (copy == null
-                            || Stream.of(copy.senderId(), upgraderId)
+                            || Stream.concat(
+                                            Stream.of(copy.senderId(), upgraderId),
+                                            copy.isReversal() ? listHighestMember(room).stream() : Stream.empty())
                                     .noneMatch(authorId -> authorId != null && tryAuthor(room, copy, authorId))) {
                         return;
                     }
@@ -228,28 +234,36 @@ final class StateReconciler {
             return copy != null && authorCopy(copy, _ -> true);
         }
 
-        /** Both the sender's server and the upgrader's write a copy, because either may be gone. Any server may undo one. */
+        /** Both the sender's server and the upgrader's write a copy, because either may be gone. Any server may undo one, or replace a sender who has left. */
         private boolean authorCopy(StateCopier.Copy copy, Predicate<String> authorFilter) {
             List<String> senderIds = copy.senderId() == null ? List.of() : List.of(copy.senderId());
             Predicate<String> attempt = authorFilter.and(userId -> tryAuthor(target, copy, userId));
             return Stream.concat(senderIds.stream(), upgraderIds.stream())
                             .distinct()
                             .anyMatch(attempt)
-                    || ((copy.isReversal() || senderIds.stream().anyMatch(this::isLocal))
-                            && listHighestMember().stream().anyMatch(attempt));
+                    || ((copy.isReversal()
+                                    || senderIds.stream()
+                                            .anyMatch(userId -> isLocal(userId)
+                                                    || (!userId.equals(copy.stateKey()) && hasLeftUpgrade(userId))))
+                            && listHighestMember(target).stream().anyMatch(attempt));
+        }
+
+        /** Returns whether {@code userId} is not joined to the target, and will not be moved to it. */
+        private boolean hasLeftUpgrade(String userId) {
+            return !Memberships.isPresent(target.getCurrentState().getMembership(userId))
+                    || graph.nodes.stream().noneMatch(node -> RoomAccess.isJoined(node.room(), userId));
         }
 
         /** Omits users of the default level, so that not every server of the room repeats an invite. */
-        private List<String> listHighestMember() {
-            if (highestMemberIds == null) {
-                PowerLevels levels = target.getCurrentState().getPowerLevels();
-                highestMemberIds = levels.listUsersAbove(levels.getDefaultUserLevel()).stream()
-                        .filter(userId -> isLocalMember(target, userId))
+        private List<String> listHighestMember(Room room) {
+            return highestMemberIdsByRoom.computeIfAbsent(room, _ -> {
+                PowerLevels levels = room.getCurrentState().getPowerLevels();
+                return levels.listUsersAbove(levels.getDefaultUserLevel()).stream()
+                        .filter(userId -> isLocalMember(room, userId))
                         .max(Comparator.comparingLong((String userId) -> levels.getUserLevel(userId)))
                         .stream()
                         .toList();
-            }
-            return highestMemberIds;
+            });
         }
 
         private boolean isLocal(String userId) {

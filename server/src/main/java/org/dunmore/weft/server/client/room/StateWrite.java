@@ -85,6 +85,12 @@ record StateWrite(
                         && Contents.parseContent(getBody()).path(Seals.SEALED).booleanValue(false));
     }
 
+    /** A seal with {@code ignored_event} voids only the forks of its own room that evade that event. */
+    boolean isAutomaticSeal() {
+        return event.getType().equals(EventTypes.SEAL)
+                && Contents.parseContent(getBody()).has("ignored_event");
+    }
+
     boolean isKick() {
         return event.getMembership() == Membership.LEAVE && !isOwnMembership(event) && !isUnban();
     }

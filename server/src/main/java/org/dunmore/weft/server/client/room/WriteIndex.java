@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * it, and the names of the keys and entries that may need a copy.
  */
 final class WriteIndex {
+    /** The type of the event that takes the place of a seal's copy while the replacement has a seal of that key. */
+    static final String SEAL_RECEIPT_TYPE = "org.dunmore.weft.seal_receipt";
+
     private static final int MAX_TIP_COUNT = 16;
 
     /** Pins name events that the replacement lacks. */
@@ -35,6 +38,7 @@ final class WriteIndex {
             EventTypes.THIRD_PARTY_INVITE,
             EventTypes.REDACTION,
             "m.room.pinned_events",
+            SEAL_RECEIPT_TYPE,
             UpgradeLinks.TOMBSTONE_TYPE,
             UpgradeLinks.SUBSTITUTE_TYPE);
 
@@ -66,6 +70,10 @@ final class WriteIndex {
     record Key(String type, String stateKey) {
         Key(StateEvent event) {
             this(event.getType(), event.getStateKey());
+        }
+
+        Key createReceiptKey() {
+            return new Key(SEAL_RECEIPT_TYPE, stateKey);
         }
     }
 
@@ -107,13 +115,10 @@ final class WriteIndex {
 
     private void addSourceEvent(StateWrite write, @Nullable CopyMark mark) {
         StateEvent event = write.event();
-        // A backward copy from a room outside the graph counts as a write, because the merge lacks its original.
-        // A seal with ignored_event voids only the old room's forks that evade that event. Its copy would void all.
+        // A backward copy from the room of an ended upgrade counts as a write, because no merge has its original.
         excludedEvents.set(
                 event.getIndex(),
-                (mark != null && mark.isBackwardFrom(roomFinder))
-                        || (event.getType().equals(EventTypes.SEAL)
-                                && Contents.parseContent(write.getBody()).has("ignored_event")));
+                (mark != null && mark.isBackwardFrom(this::isUpgradeRoom)) || write.isAutomaticSeal());
         if (node.snapshotFrontiers().stream().allMatch(write::isIncludedIn)) {
             return;
         }
@@ -126,6 +131,13 @@ final class WriteIndex {
         listChangedEntries(event).stream()
                 .filter(entry -> concernsSuccessor(new StateWrite(room, event, entry, null)))
                 .forEach(lateEntries::add);
+    }
+
+    /** Includes the room of a concurrent upgrade, whose writes do not reach the target. */
+    private boolean isUpgradeRoom(RoomId roomId) {
+        return roomFinder.apply(roomId) != null
+                || node.tombstones().stream()
+                        .anyMatch(tombstone -> tombstone.successorId().equals(roomId));
     }
 
     private void addTargetCopy(StateWrite copy, CopyMark mark) {
@@ -198,6 +210,11 @@ final class WriteIndex {
         return streamEvents(key).filter(this::isMarked);
     }
 
+    /** Returns the receipts for the seal {@code key}, newest first. It is empty for a key of another type. */
+    Stream<StateWrite> streamSealReceipts(Key key) {
+        return key.type.equals(EventTypes.SEAL) ? streamMarkedEvents(key.createReceiptKey()) : Stream.empty();
+    }
+
     /** Returns whether {@code write} had a mark when it was read. */
     boolean isMarked(StateWrite write) {
         return markedEvents.get(write.event().getIndex());
@@ -226,7 +243,26 @@ final class WriteIndex {
                         .map(write -> write.selectEntry(entry))
                         .filter(write -> !Objects.equals(write.level(), findReplacedLevel(write.event(), entry))
                                 && isValid(write));
-        return writes.filter(write -> !isInitialLevels(write.event()) && concernsSuccessor(write) && !isCopy(write));
+        return Stream.concat(
+                writes.filter(write -> !isInitialLevels(write.event()) && concernsSuccessor(write) && !isCopy(write)),
+                Stream.ofNullable(findInitialWrite(entry)).filter(write -> filter.test(write.event())));
+    }
+
+    /** Returns {@code entry} of a replacement's first levels if it differs from the snapshot, as it can after an upgrade by hand. */
+    private @Nullable StateWrite findInitialWrite(LevelDocument.Entry entry) {
+        Room predecessor = node.predecessor();
+        List<StateEvent> events = room.getStateGraph().listEventsOfKey(EventTypes.POWER_LEVELS, "");
+        if (predecessor == null || events.isEmpty()) {
+            return null;
+        }
+        PowerLevels snapshot = predecessor.getState(node.predecessorFrontier()).getPowerLevels();
+        StateWrite write = new StateWrite(room, events.getFirst()).selectEntry(entry);
+        boolean isCreatorEntry = entry.section().equals(LevelDocument.USERS)
+                && (snapshot.isCreator(entry.name())
+                        || room.getCurrentState().getPowerLevels().isCreator(entry.name()));
+        return isCreatorEntry || Objects.equals(write.level(), snapshot.findEntryLevel(entry.section(), entry.name()))
+                ? null
+                : write;
     }
 
     private @Nullable Long findReplacedLevel(StateEvent event, LevelDocument.Entry entry) {
@@ -261,16 +297,26 @@ final class WriteIndex {
             return false;
         }
         if (links.isRedacted(room, event)) {
-            return streamMarkedEvents(new Key(event))
-                    .limit(CopyMark.MAX_ATTESTED_COUNT)
-                    .filter(copy -> write.isIncludedIn(copy.event().getFrontierBefore()))
-                    .map(StateWrite::findMark)
-                    .anyMatch(mark -> mark != null && mark.attestsCopy(event));
+            return isAttestedCopy(write);
         }
         if (markedEvents.get(event.getIndex()) && !revisableEvents.get(event.getIndex())) {
             CopyMark mark = write.findMark();
             revisableEvents.set(event.getIndex(), mark != null && mark.isRevisable(roomFinder));
         }
         return revisableEvents.get(event.getIndex());
+    }
+
+    /** Returns whether a later mark lists {@code write} as a copy. A receipt counts only if its sender could lift that seal. */
+    boolean isAttestedCopy(StateWrite write) {
+        Key key = new Key(write.event());
+        return Stream.concat(
+                        streamMarkedEvents(key).limit(CopyMark.MAX_ATTESTED_COUNT),
+                        streamSealReceipts(key)
+                                .limit(CopyMark.MAX_ATTESTED_COUNT)
+                                .filter(receipt -> room.getState(receipt.event().getFrontierBefore())
+                                        .permitsAtLevel(write.event(), receipt.getSenderLevel())))
+                .filter(copy -> write.isIncludedIn(copy.event().getFrontierBefore()))
+                .map(StateWrite::findMark)
+                .anyMatch(mark -> mark != null && mark.attestsCopy(write.event()));
     }
 }
