@@ -20,7 +20,7 @@ mkdir "$directory/sites"
 cd "$directory/sites"
 unset JAVA_HOME WEFT_ROOT WEFT_RELEASE WEFT_JVM_OPTIONS
 PATH=$directory:$PATH
-weft prepare --help | grep --quiet '^Usage: weft prepare'
+weft prepare --help | grep '^Usage: weft prepare'
 weft prepare
 # shellcheck disable=SC2016 # The backquotes are Markdown.
 eval "$(sed '1,/^## Three servers/d' ../docs/guide/try.md | sed -n '/^```sh$/,/^```$/{/^```/!p}')"
