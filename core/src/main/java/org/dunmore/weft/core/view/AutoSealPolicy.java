@@ -189,7 +189,7 @@ public final class AutoSealPolicy {
             this.room = room;
             this.scannedLength = scannedLength;
             evasions = new Evasions(room, views, AutoSealPolicy.this::isLocal);
-            provisionalSeals = new ProvisionalSeals(room, AutoSealPolicy.this::isLocal);
+            provisionalSeals = new ProvisionalSeals(room, views, AutoSealPolicy.this::isLocal);
         }
 
         /** Returns null if the scan continues in the next slice, because only {@code minRemainingWork} is left. */

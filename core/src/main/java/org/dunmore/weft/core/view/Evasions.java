@@ -67,7 +67,7 @@ final class Evasions {
                         new SearchKey(right, event.getFrontierBefore()),
                         _ -> hasRegisters()
                                 ? findRegisterRevocation(event, right)
-                                : findOverriddenRevocation(event, right))
+                                : findOverriddenRevocation(event, right).or(() -> findPromoterRevocation(event, right)))
                 .orElse(null);
     }
 
@@ -130,6 +130,23 @@ final class Evasions {
                 revocation -> deniesRight(revocation, right)
                         && revocations.isEffective(revocation, event.getSender())
                         && matches.add(revocation));
+        return matches.stream().findFirst();
+    }
+
+    /** For a right that the current state denies: a revocation that canceled a promotion in the chain of {@code event}. */
+    private Optional<StateEvent> findPromoterRevocation(StoredEvent event, Demotions.SendRight right) {
+        if (right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(room.getCurrentState())) {
+            return Optional.empty();
+        }
+        RightRevocations revocations = views.getView(room).getRevocations();
+        long requiredLevel = room.getState(event.getFrontierBefore()).getPowerLevels().getRequiredLevel(right.type(), right.isState());
+        List<StateEvent> matches = new ArrayList<>(1);
+        var _ = revocations.getPromotions().hasRevokedPromotion(event, requiredLevel, (promotion, revocation) -> {
+            candidateCount++;
+            return moderatorFilter.test(revocation.getSender())
+                    && revocations.isEffective(revocation, promotion.getSender())
+                    && matches.add(revocation);
+        });
         return matches.stream().findFirst();
     }
 

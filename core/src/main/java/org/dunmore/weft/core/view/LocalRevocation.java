@@ -80,7 +80,7 @@ final class LocalRevocation {
                 }
             }
         }
-        return values.isEmpty() || hasConcurrentRevocation(revocation) ? Map.of() : values;
+        return values.isEmpty() || view.getRevocations().isCanceled(room.getEvent(revocation.getPosition())) ? Map.of() : values;
     }
 
     /** Returns those of {@code values} that the revocation's sender may set now. */
@@ -265,10 +265,6 @@ final class LocalRevocation {
     private long getValueBefore(Grant grant) {
         return kind.getIntendedValue(
                 room, kind == RevocationKind.DEMOTION ? grant.event().getReplacedEvent() : revocation, grant.target());
-    }
-
-    private boolean hasConcurrentRevocation(StateEvent event) {
-        return view.getRevocations().hasConcurrentRevocation(room.getEvent(event.getPosition()));
     }
 
     private boolean descendsFrom(StateEvent event, StateEvent ancestor) {

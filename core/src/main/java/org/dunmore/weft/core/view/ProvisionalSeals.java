@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The provisional seals of remote users in one room's current state, and the local users in whose names automatic seals are set and lifted. */
 final class ProvisionalSeals {
     private final Room room;
+    private final ViewRegistry views;
     private final Predicate<String> localUserFilter;
     private final Int2ObjectMap<Entry> entriesByEventIndex = new Int2ObjectOpenHashMap<>();
     private RoomState state = RoomState.EMPTY;
@@ -36,8 +37,9 @@ final class ProvisionalSeals {
     /** A {@link Seal} without decoded events, because a moderator can send any number of seals. */
     private record Entry(int changeIndex, int liftCount) {}
 
-    ProvisionalSeals(Room room, Predicate<String> localUserFilter) {
+    ProvisionalSeals(Room room, ViewRegistry views, Predicate<String> localUserFilter) {
         this.room = room;
+        this.views = views;
         this.localUserFilter = localUserFilter;
     }
 
@@ -89,7 +91,7 @@ final class ProvisionalSeals {
     /** Returns the local user who lifts {@code seal}, or null. A lift would also end a concurrent seal that is not provisional. */
     @Nullable
     String findLiftSender(Seal seal) {
-        return ConcurrentSeals.listSeals(room, StateChange.USER_SEAL_PREFIX + seal.userId).stream()
+        return ConcurrentSeals.listSeals(room, views.getView(room).getRevocations(), StateChange.USER_SEAL_PREFIX + seal.userId).stream()
                         .allMatch(other -> AutomaticSeals.isProvisional(room, other))
                 ? findSender(seal.sender, seal.userId)
                 : null;

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Remnants;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
@@ -45,7 +46,8 @@ final class RepairEvents {
     }
 
     /**
-     * Returns an event with the sender and key of {@code revocation}, which replaces {@code current}.
+     * Returns an event with the sender and key of {@code revocation}, which replaces {@code current}. A content that
+     * would be too large keeps only the marker and the properties that rules read.
      *
      * @param content its first property must be one that the remnant keeps
      */
@@ -60,11 +62,12 @@ final class RepairEvents {
             }
         }
         String json = new String(Json.MAPPER.writeValueAsBytes(content), UTF_8);
+        byte[] bytes = ("{" + marker + json.substring(1)).getBytes(UTF_8);
         return new EventBody(
                 revocation.getSender(),
                 revocation.getType(),
                 revocation.getStateKey(),
-                ("{" + marker + json.substring(1)).getBytes(UTF_8));
+                bytes.length <= EventBody.MAX_CONTENT_BYTES ? bytes : Remnants.computeRemnant(revocation.getType(), true, bytes));
     }
 
     /** Returns null unless {@code event} is a repair. Erasure does not change the result. */

@@ -3,6 +3,7 @@ package org.dunmore.weft.core.view;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +51,14 @@ public final class Seals {
     /** The current state. It is empty until the room's first seal event. */
     private RoomState state = RoomState.EMPTY;
 
+    /** Without registers no resolution reports a canceled seal, so each merge examines the keys that have concurrent events. */
+    private final Set<String> contestedKeys = new HashSet<>();
+
     /** The number of state events at the last {@link #updateState}. */
     private int stateEventCount;
+
+    /** The frontier at the last {@link #updateState}. */
+    private int frontier = StateGraph.EMPTY_FRONTIER;
 
     Seals(Room room, Ancestry ancestry, RightRevocations revocations) {
         this.room = room;
@@ -82,7 +89,7 @@ public final class Seals {
                 soleSealsByKey.put(newSeal.getStateKey(), newSeal);
             }
         });
-        if (state.size() > 0 && ConcurrentSeals.hasRegisters(room)) {
+        if (state.size() > 0) {
             Stream.of(
                             IntStream.range(stateEventCount, graph.getCommittedEventCount())
                                     .mapToObj(graph::getEvent),
@@ -92,6 +99,10 @@ public final class Seals {
                     .filter(event -> event.getType().equals(EventTypes.SEAL))
                     .forEach(event -> changedKeys.add(event.getStateKey()));
         }
+        if (!contestedKeys.isEmpty() && hasMerge()) {
+            changedKeys.addAll(contestedKeys);
+        }
+        frontier = room.getCurrentFrontier();
         stateEventCount = graph.getCommittedEventCount();
         if (state.size() > 0 || !changedKeys.isEmpty()) {
             state = newState;
@@ -102,8 +113,12 @@ public final class Seals {
                 listener.accept(null, soleSeal);
                 continue;
             }
+            contestedKeys.remove(stateKey);
+            if (!ConcurrentSeals.hasRegisters(room) && ConcurrentSeals.isContested(room, stateKey)) {
+                contestedKeys.add(stateKey);
+            }
             Set<StateEvent> oldSeals = new LinkedHashSet<>(listSeals(oldState, stateKey));
-            int[] indexes = ConcurrentSeals.listSeals(room, stateKey).stream()
+            int[] indexes = ConcurrentSeals.listSeals(room, revocations, stateKey).stream()
                     .mapToInt(StateEvent::getIndex)
                     .toArray();
             concurrentIndexesByKey.compute(stateKey, (_, _) -> indexes.length == 0 ? null : indexes);
@@ -114,6 +129,19 @@ public final class Seals {
             }
             oldSeals.forEach(seal -> listener.accept(seal, null));
         }
+    }
+
+    /** Returns whether a state event since the last {@link #updateState} is concurrent with another. */
+    private boolean hasMerge() {
+        StateGraph graph = room.getStateGraph();
+        int expected = frontier;
+        for (int index = stateEventCount; index < graph.getCommittedEventCount(); index++) {
+            if (graph.getEvent(index).getFrontierBefore() != expected) {
+                return true;
+            }
+            expected = graph.getEvent(index).getFrontierAfter();
+        }
+        return expected != room.getCurrentFrontier();
     }
 
     /** Returns the event of {@code stateKey} in {@code sealState}, and the concurrent seals in force. */

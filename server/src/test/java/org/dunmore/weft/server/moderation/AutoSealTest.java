@@ -74,9 +74,6 @@ class AutoSealTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the messages follow all winning power levels, and the ban that they ignore names another user",
-            withExceptions = AssertionError.class)
     void sealsAUserWhoPostsUnderAPromotionThatABanCanceled() {
         assertSealUnderCanceledPromotion(RoomVersion.WEFT_1);
     }

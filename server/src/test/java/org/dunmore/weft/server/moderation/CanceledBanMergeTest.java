@@ -18,9 +18,6 @@ class CanceledBanMergeTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a concurrent revocation of the sender prevents the repair, effective or not",
-            withExceptions = AssertionError.class)
     void demotionIsRepeatedIfTheBanOfItsSenderIsCanceled() {
         writeDemotionsAndConcurrentBan();
         settleServers();

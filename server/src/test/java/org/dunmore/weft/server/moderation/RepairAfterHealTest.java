@@ -12,7 +12,6 @@ import org.dunmore.weft.server.client.fixture.ThreeServerRoom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revocation that lost its key stays outside the lineage for ever, but its repairs undo no later change. */
 class RepairAfterHealTest extends ThreeServerRoom {
@@ -140,9 +139,6 @@ class RepairAfterHealTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the marker and the label of a repair must fit into the content with the current levels",
-            withExceptions = AssertionError.class)
     void repairsADemotionIfTheLevelsHaveTheMaximumSize() {
         setLevel(northAdmin, moderator, 0);
         Room stored = east.getRoom(room);

@@ -18,6 +18,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.view.RepairPolicy;
@@ -342,7 +343,7 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         }
     }
 
-    /** A repair lowers or raises only what a user did, and its sender has no concurrent revocation that it held. */
+    /** A repair lowers or raises only what a user did, and its sender has no concurrent revocation that it held and that is not canceled. */
     private void checkRepair(StateEvent repair, Right right, String target) {
         StateEvent revocation = findRevocation(repair);
         assertThat(repair.getSender()).isEqualTo(revocation.getSender());
@@ -358,7 +359,7 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         } else if (value < valueBefore && isRevocation(revocation, right, target)) {
             assertThat(listRevocationsOfSender(revocation))
                     .as("the revocations of the sender of %s", repair)
-                    .noneMatch(other -> descendsFrom(repair, other));
+                    .noneMatch(other -> descendsFrom(repair, other) && !isCanceledBefore(other, repair, revocation.getSender()));
             assertThat(listLifts(revocation, right, target))
                     .as("the lifts that %s undoes", repair)
                     .noneMatch(lift -> descendsFrom(repair, lift)
@@ -373,6 +374,18 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         } else if (value < valueBefore) {
             assertThat(repair.getMembership()).as("a side effect of %s", repair).isEqualTo(Membership.BAN);
         }
+    }
+
+    /** Whether {@code revocation} of {@code target} has left its lineage, and its sender was revoked or lacks the right for it. */
+    private boolean isCanceledBefore(StateEvent revocation, StateEvent repair, String target) {
+        RoomState state = stored.getState(repair.getFrontierBefore());
+        StateEvent current = state.get(revocation.getType(), revocation.getStateKey());
+        long level = state.getPowerLevels().getUserLevel(revocation.getSender());
+        return (current == null || !current.hasInLineage(revocation))
+                && (!listRevocationsOfSender(revocation).isEmpty()
+                        || state.getMembership(revocation.getSender()) != Membership.JOIN
+                        || level < 50
+                        || level <= state.getPowerLevels().getUserLevel(target));
     }
 
     private void checkRevocation(StateEvent revocation, Right right, String target) {
