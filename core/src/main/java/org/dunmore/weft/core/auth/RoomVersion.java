@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.auth;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,13 @@ public enum RoomVersion {
                 .filter(version -> version.identifier.equals(identifier))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns the newest version of a peer that lacks {@code missingVersions}. Every release has {@link #MATRIX_12}. */
+    public static RoomVersion getNewestSupported(Collection<RoomVersion> missingVersions) {
+        return Arrays.stream(values())
+                .filter(version -> !missingVersions.contains(version))
+                .reduce(MATRIX_12, (_, newer) -> newer);
     }
 
     public static List<String> listIdentifiers() {

@@ -434,7 +434,7 @@ final class OutboundStream implements Connection.StreamWorker {
         boolean lacksVersion = connection.getPeer().lacksRoomVersion(room);
         if (mayRead && lacksVersion) {
             mayRead = false;
-            rights.reportUnsupportedVersion(serverName);
+            rights.reportUnsupportedVersion(connection.getPeer().getStatus(local.getNow()));
         }
         deferJoinWithoutStorage();
         noticePosition = removalNotice.getPosition();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.EventSet;
@@ -22,6 +23,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.ForkedInvites;
 import org.jspecify.annotations.Nullable;
+import org.dunmore.weft.federation.peer.PeerStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -163,14 +165,15 @@ final class ReadRights {
         return invited[0];
     }
 
-    /** Logs once that {@code serverName} gets nothing of the room, because its release lacks the room's version. */
-    void reportUnsupportedVersion(String serverName) {
-        if (reportedServers.add(serverName)) {
+    /** Logs once that {@code peer} gets nothing of the room, because its release lacks the room's version. */
+    void reportUnsupportedVersion(PeerStatus peer) {
+        if (reportedServers.add(peer.name())) {
             LOG.warn(
-                    "{} cannot join {}: its release does not support the room version {}; upgrade that server",
-                    serverName,
+                    "{} cannot join {}: its release does not support the room version {}, only those up to {}; upgrade that server",
+                    peer.name(),
                     room.getId(),
-                    room.getStateGraph().getRoomVersion().getIdentifier());
+                    room.getStateGraph().getRoomVersion().getIdentifier(),
+                    RoomVersion.getNewestSupported(peer.missingRoomVersions()).getIdentifier());
         }
     }
 

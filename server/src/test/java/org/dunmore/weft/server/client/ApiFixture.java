@@ -130,7 +130,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 rateLimit,
                 Set.of(),
                 "",
-                RoomVersion.WEFT_2,
+                RoomVersion.WEFT_3,
                 ServerConfig.Client.DEFAULT_MAX_ENCRYPTED_MEMBERS,
                 pushGateways,
                 applicationServices,

@@ -25,7 +25,7 @@ class CapabilityTest {
                         .assertOk()
                         .at("/capabilities/m.room_versions/default")
                         .stringValue())
-                .isEqualTo("org.dunmore.weft.2");
+                .isEqualTo("org.dunmore.weft.3");
         amal.post("/keys/query", "{}").assertError(400, "M_MISSING_PARAM");
         amal.post("/keys/query", "{'device_keys':{'@amal:a.test':{}}}").assertError(400, "M_BAD_JSON");
         amal.post("/keys/query", "{'device_keys':{'@amal:a.test':[]}}")

@@ -29,13 +29,13 @@ class CreateRoomTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            org.dunmore.weft.2 | {}
-            org.dunmore.weft.2 | {'invite':['@bo:new.test']}
+            org.dunmore.weft.3 | {}
+            org.dunmore.weft.3 | {'invite':['@bo:new.test']}
             org.dunmore.weft.2 | {'invite':['@bo:new.test','@cy:old.test']}
             12                 | {'invite':['@cy:old.test'],'is_direct':true}
             12                 | {'room_version':'12'}
             12                 | {'creation_content':{'room_version':'12'}}
-            org.dunmore.weft.2 | {'creation_content':{'room_version':'1'}}
+            org.dunmore.weft.3 | {'creation_content':{'room_version':'1'}}
             org.dunmore.weft.1 | {'room_version':'org.dunmore.weft.1','invite':['@cy:old.test']}
             """)
     void selectsAVersionThatTheInviteesServersSupport(String expectedVersion, String body) {

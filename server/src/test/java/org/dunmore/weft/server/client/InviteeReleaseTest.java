@@ -26,7 +26,7 @@ class InviteeReleaseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true, 12", "true, false, org.dunmore.weft.2", "false, true, org.dunmore.weft.2"})
+    @CsvSource({"true, true, 12", "true, false, org.dunmore.weft.2", "false, true, org.dunmore.weft.3"})
     void onlyADirectChatGetsAVersionThatCanLoseBans(
             boolean isEarlierRelease, boolean isDirect, String expectedVersion) {
         makePeerReachable(isEarlierRelease);
@@ -37,15 +37,28 @@ class InviteeReleaseTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void serverWhoseReleaseIsUnknownCountsAsCurrent(boolean isDirect) {
-        assertVersionOfNewRoom(isDirect, "org.dunmore.weft.2");
+        assertVersionOfNewRoom(isDirect, "org.dunmore.weft.3");
     }
 
     @Test
     void directChatHasTheNewestVersionOfItsInviteesServer() {
         server.gateway.peerStatuses =
-                List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_2), Release.CURRENT));
+                List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_2, RoomVersion.WEFT_3), Release.CURRENT));
         assertVersionOfNewRoom(true, "org.dunmore.weft.1");
         assertVersionOfNewRoom(false, "org.dunmore.weft.2");
+    }
+
+    @Test
+    void serverThatLacksOnlyTheNewestVersionGetsThePreviousOne() {
+        server.gateway.peerStatuses =
+                List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_3), Release.CURRENT));
+        assertVersionOfNewRoom(true, "org.dunmore.weft.2");
+        assertVersionOfNewRoom(false, "org.dunmore.weft.2");
+
+        var response = amal.changeMembership(amal.createRoom("{}"), "invite", INVITEE_ID);
+
+        response.assertError(400, "M_UNSUPPORTED_ROOM_VERSION");
+        assertThat(response.body().path("error").stringValue()).contains("org.dunmore.weft.3", "org.dunmore.weft.2");
     }
 
     @Test
@@ -66,7 +79,7 @@ class InviteeReleaseTest {
                 new PeerStatus("b.test", null, false, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, Release.CURRENT));
         makePeerReachable(false);
 
-        assertVersionOfNewRoom(true, "org.dunmore.weft.2");
+        assertVersionOfNewRoom(true, "org.dunmore.weft.3");
     }
 
     private void assertVersionOfNewRoom(boolean isDirect, String expectedVersion) {

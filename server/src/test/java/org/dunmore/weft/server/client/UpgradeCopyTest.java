@@ -170,18 +170,23 @@ class UpgradeCopyTest extends UpgradeFixture {
 
     @Test
     void closingTheOldRoomCancelsNoConcurrentRedaction() {
-        assertRedactionOutlastsUpgrade(25);
+        assertRedactionOutlastsUpgrade(createRoom("org.dunmore.weft.2", 100), 25);
+    }
+
+    @Test
+    void closingARoomWhereEverybodyMayRedactCancelsNoRedaction() {
+        assertRedactionOutlastsUpgrade(roomId, 0);
     }
 
     @Test
     @ExpectedToFail(
             value = "the frozen resolver also reads the raised events_default for a concurrent redaction",
             withExceptions = AssertionError.class)
-    void closingARoomWhereEverybodyMayRedactCancelsNoRedaction() {
-        assertRedactionOutlastsUpgrade(0);
+    void closingARoomOfWeft2WhereEverybodyMayRedactCancelsNoRedaction() {
+        assertRedactionOutlastsUpgrade(createRoom("org.dunmore.weft.2", 100), 0);
     }
 
-    private void assertRedactionOutlastsUpgrade(int redactLevel) {
+    private void assertRedactionOutlastsUpgrade(String roomId, int redactLevel) {
         ObjectNode levels = (ObjectNode) getState(creator, roomId, EventTypes.POWER_LEVELS);
         levels.put("redact", redactLevel).withObjectProperty("users").put(moderator.id, redactLevel);
         putState(creator, roomId, EventTypes.POWER_LEVELS, levels.toString());

@@ -16,7 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Three servers for the tests of room upgrades. The creator, a moderator and an administrator have one each. */
 abstract class UpgradeFixture {
     static final String TOPIC = "m.room.topic";
-    static final String DEFAULT_VERSION = "org.dunmore.weft.2";
+    static final String DEFAULT_VERSION = "org.dunmore.weft.3";
 
     final FakeFederation federation = new FakeFederation();
     final ApiFixture west = federation.addServer("a.test");

@@ -32,8 +32,7 @@ final class InviteeServers {
     }
 
     CompletableFuture<Void> probeNamedServers(Set<String> serverNames) {
-        return probePeers(
-                context.gateway().getPeerStatuses().stream().filter(peer -> serverNames.contains(peer.name())));
+        return probePeers(streamNamedPeers(serverNames));
     }
 
     private CompletableFuture<Void> probePeers(Stream<PeerStatus> peers) {
@@ -60,24 +59,36 @@ final class InviteeServers {
      * can lose bans, so only a direct chat, which is of no use without its invitee, is lowered to one of them.
      */
     RoomVersion selectDefaultVersion(List<String> invitees, boolean isDirect) {
+        return selectVersion(
+                streamPeers(invitees), isDirect && invitees.size() == 1 ? RoomVersion.MATRIX_12 : RoomVersion.WEFT_2);
+    }
+
+    /** Like {@link #selectDefaultVersion}, for the member servers of a room of {@code oldVersion}. A lowered version must be newer than that. */
+    RoomVersion selectUpgradeVersion(Set<String> serverNames, RoomVersion oldVersion) {
+        RoomVersion version = selectVersion(streamNamedPeers(serverNames), RoomVersion.WEFT_2);
+        return version.compareTo(oldVersion) > 0 ? version : context.config().client().defaultRoomVersion();
+    }
+
+    private RoomVersion selectVersion(Stream<PeerStatus> peers, RoomVersion lowestVersion) {
         RoomVersion defaultVersion = context.config().client().defaultRoomVersion();
-        RoomVersion minVersion = isDirect && invitees.size() == 1
-                ? RoomVersion.MATRIX_12
-                : Collections.min(List.of(RoomVersion.WEFT_2, defaultVersion));
+        RoomVersion minVersion = Collections.min(List.of(lowestVersion, defaultVersion));
         Set<RoomVersion> versions = EnumSet.range(minVersion, defaultVersion);
-        streamPeers(invitees).forEach(peer -> versions.removeAll(peer.missingRoomVersions()));
+        peers.forEach(peer -> versions.removeAll(peer.missingRoomVersions()));
         return versions.isEmpty() ? minVersion : Collections.max(versions);
     }
 
     /** Refuses an invite of {@code userId} that the user could neither accept nor decline. */
     void requireVersionSupport(String userId, RoomVersion version) {
-        if (streamPeers(List.of(userId))
-                .anyMatch(peer -> peer.missingRoomVersions().contains(version) && peer.connected())) {
-            throw new MatrixException(
-                    400,
-                    "M_UNSUPPORTED_ROOM_VERSION",
-                    "the server of " + userId + " does not support the room version " + version.getIdentifier()
-                            + " until its upgrade; invite the user to a direct chat, or create a room with an earlier room_version");
+        for (PeerStatus peer : streamPeers(List.of(userId)).toList()) {
+            if (peer.missingRoomVersions().contains(version) && peer.connected()) {
+                throw new MatrixException(
+                        400,
+                        "M_UNSUPPORTED_ROOM_VERSION",
+                        "the server of " + userId + " does not support the room version " + version.getIdentifier()
+                                + " until its upgrade, only those up to "
+                                + RoomVersion.getNewestSupported(peer.missingRoomVersions()).getIdentifier()
+                                + "; invite the user to a direct chat, or create a room with that room_version");
+            }
         }
     }
 
@@ -86,8 +97,10 @@ final class InviteeServers {
                 .map(Identifiers::getServerName)
                 .filter(name -> !name.equals(context.serverName()))
                 .collect(Collectors.toSet());
-        return serverNames.isEmpty()
-                ? Stream.empty()
-                : context.gateway().getPeerStatuses().stream().filter(peer -> serverNames.contains(peer.name()));
+        return serverNames.isEmpty() ? Stream.empty() : streamNamedPeers(serverNames);
+    }
+
+    private Stream<PeerStatus> streamNamedPeers(Set<String> serverNames) {
+        return context.gateway().getPeerStatuses().stream().filter(peer -> serverNames.contains(peer.name()));
     }
 }

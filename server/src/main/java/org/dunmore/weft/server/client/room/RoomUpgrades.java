@@ -195,14 +195,15 @@ public final class RoomUpgrades {
 
     /** Upgrades {@code room} in the name of its highest local member, and keeps its creators. docs/reference/admin-api.md defines {@code options}. */
     public CompletableFuture<ObjectNode> upgradeAsOperator(Room room, JsonFields options) {
-        RoomVersion version = parseOptionalVersion(options.findString("new_version"));
+        RoomVersion requestedVersion = parseOptionalVersion(options.findString("new_version"));
         boolean isDryRun = options.getBoolean("dry_run", false);
         boolean isForced = options.getBoolean("force", false);
         String userId = services.findLocalUpgrader(room)
                 .orElseThrow(() -> MatrixException.createForbiddenError("no member of " + room.getId()
                         + " on this server may send m.room.tombstone; its creators are " + listCreators(room)));
-        return checkServers(room, version)
+        return checkServers(room, requestedVersion)
                 .thenCompose(report -> {
+                    RoomVersion version = RoomPlan.parseVersion("new_version", report.path("new_version").stringValue());
                     if (isDryRun) {
                         return CompletableFuture.completedFuture(report);
                     }
@@ -323,14 +324,17 @@ public final class RoomUpgrades {
         }
     }
 
-    /** Lists the member servers that lack {@code version}, and those whose release is unknown. */
-    private CompletableFuture<ObjectNode> checkServers(Room room, RoomVersion version) {
+    /** Selects a version if {@code requestedVersion} is null. Lists the member servers that lack it, and those whose release is unknown. */
+    private CompletableFuture<ObjectNode> checkServers(Room room, @Nullable RoomVersion requestedVersion) {
         Set<String> serverNames = new TreeSet<>(room.getServers().getJoinedServers());
         serverNames.remove(context.serverName());
         return services.memberships()
                 .inviteeServers
                 .probeNamedServers(serverNames)
                 .thenApply(_ -> {
+                    RoomVersion version = requestedVersion != null
+                            ? requestedVersion
+                            : services.memberships().inviteeServers.selectUpgradeVersion(serverNames, room.getStateGraph().getRoomVersion());
                     ObjectNode report = JsonFields.createObject().put("new_version", version.getIdentifier());
                     ArrayNode outdatedNames = report.putArray(OUTDATED_SERVERS);
                     for (PeerStatus peer : context.gateway().getPeerStatuses()) {
@@ -345,9 +349,9 @@ public final class RoomUpgrades {
                 });
     }
 
-    private RoomVersion parseOptionalVersion(@Nullable String identifier) {
+    private static @Nullable RoomVersion parseOptionalVersion(@Nullable String identifier) {
         return identifier == null
-                ? context.config().client().defaultRoomVersion()
+                ? null
                 : RoomPlan.parseVersion("new_version", identifier);
     }
 

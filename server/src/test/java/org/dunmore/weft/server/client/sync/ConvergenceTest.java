@@ -161,7 +161,7 @@ class ConvergenceTest {
 
     /** With registers, a demotion spares a redaction within one server whose sender lacked the redact level anyway. */
     private static boolean dependsOnRevocation(Room stored, StoredEvent redaction, StoredEvent revocation) {
-        return stored.getStateGraph().getRoomVersion() != RoomVersion.WEFT_2
+        return !stored.getStateGraph().getRoomVersion().hasRegisters()
                 || revocation.getType().equals(EventTypes.MEMBER)
                 || stored.getState(redaction.getFrontierBefore())
                         .getPowerLevels()
