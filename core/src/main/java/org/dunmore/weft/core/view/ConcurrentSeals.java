@@ -23,7 +23,9 @@ final class ConcurrentSeals {
     static List<StateEvent> listSeals(Room room, RightRevocations revocations, String stateKey) {
         RoomState state = room.getCurrentState();
         StateEvent winner = state.get(EventTypes.SEAL, stateKey);
-        if (winner == null || winner.getFrontierAfter() == room.getCurrentFrontier() || !(hasRegisters(room) || Seals.isInForce(room, winner))) {
+        if (winner == null
+                || winner.getFrontierAfter() == room.getCurrentFrontier()
+                || !(hasRegisters(room) || Seals.isInForce(room, winner))) {
             return List.of();
         }
         StateGraph graph = room.getStateGraph();
@@ -31,7 +33,9 @@ final class ConcurrentSeals {
         for (StateEvent event : graph.listEventsOfKey(EventTypes.SEAL, stateKey).reversed()) {
             if (heads.stream().noneMatch(head -> graph.includesEvent(head.getFrontierBefore(), event))
                     && graph.includesEvent(room.getCurrentFrontier(), event)
-                    && (hasRegisters(room) ? !state.isCanceled(event) : isValidWithoutRegisters(room, revocations, event))) {
+                    && (hasRegisters(room)
+                            ? !state.isCanceled(event)
+                            : isValidWithoutRegisters(room, revocations, event))) {
                 heads.add(event);
             }
         }
@@ -59,7 +63,9 @@ final class ConcurrentSeals {
         String stateKey = seal.getStateKey();
         String target = stateKey.substring(stateKey.indexOf(':') + 1);
         return level >= levels.getBanLevel()
-                && (stateKey.startsWith(StateChange.USER_SEAL_PREFIX) ? level > levels.getUserLevel(target) : levels.exceedsServer(level, target))
+                && (stateKey.startsWith(StateChange.USER_SEAL_PREFIX)
+                        ? level > levels.getUserLevel(target)
+                        : levels.exceedsServer(level, target))
                 && revocations.keepsJoin(event)
                 && !revocations.isCanceled(event);
     }

@@ -139,7 +139,9 @@ final class Evasions {
             return Optional.empty();
         }
         RightRevocations revocations = views.getView(room).getRevocations();
-        long requiredLevel = room.getState(event.getFrontierBefore()).getPowerLevels().getRequiredLevel(right.type(), right.isState());
+        long requiredLevel = room.getState(event.getFrontierBefore())
+                .getPowerLevels()
+                .getRequiredLevel(right.type(), right.isState());
         List<StateEvent> matches = new ArrayList<>(1);
         var _ = revocations.getPromotions().hasRevokedPromotion(event, requiredLevel, (promotion, revocation) -> {
             candidateCount++;

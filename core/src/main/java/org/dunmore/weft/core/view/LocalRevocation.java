@@ -80,7 +80,9 @@ final class LocalRevocation {
                 }
             }
         }
-        return values.isEmpty() || view.getRevocations().isCanceled(room.getEvent(revocation.getPosition())) ? Map.of() : values;
+        return values.isEmpty() || view.getRevocations().isCanceled(room.getEvent(revocation.getPosition()))
+                ? Map.of()
+                : values;
     }
 
     /** Returns those of {@code values} that the revocation's sender may set now. */

@@ -91,7 +91,9 @@ final class ProvisionalSeals {
     /** Returns the local user who lifts {@code seal}, or null. A lift would also end a concurrent seal that is not provisional. */
     @Nullable
     String findLiftSender(Seal seal) {
-        return ConcurrentSeals.listSeals(room, views.getView(room).getRevocations(), StateChange.USER_SEAL_PREFIX + seal.userId).stream()
+        return ConcurrentSeals.listSeals(
+                                room, views.getView(room).getRevocations(), StateChange.USER_SEAL_PREFIX + seal.userId)
+                        .stream()
                         .allMatch(other -> AutomaticSeals.isProvisional(room, other))
                 ? findSender(seal.sender, seal.userId)
                 : null;

@@ -67,7 +67,9 @@ final class RepairEvents {
                 revocation.getSender(),
                 revocation.getType(),
                 revocation.getStateKey(),
-                bytes.length <= EventBody.MAX_CONTENT_BYTES ? bytes : Remnants.computeRemnant(revocation.getType(), true, bytes));
+                bytes.length <= EventBody.MAX_CONTENT_BYTES
+                        ? bytes
+                        : Remnants.computeRemnant(revocation.getType(), true, bytes));
     }
 
     /** Returns null unless {@code event} is a repair. Erasure does not change the result. */

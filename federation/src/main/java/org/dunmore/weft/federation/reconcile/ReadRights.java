@@ -22,8 +22,8 @@ import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.ForkedInvites;
-import org.jspecify.annotations.Nullable;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

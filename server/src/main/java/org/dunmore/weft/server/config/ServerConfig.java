@@ -189,7 +189,7 @@ public record ServerConfig(
         }
 
         private static RoomVersion readRoomVersion(TomlTable table) {
-            String identifier = table.getString("default_room_version", RoomVersion.WEFT_2.getIdentifier());
+            String identifier = table.getString("default_room_version", RoomVersion.WEFT_3.getIdentifier());
             RoomVersion version = RoomVersion.findVersion(identifier);
             if (version == null) {
                 throw table.createError(

@@ -42,8 +42,8 @@ class InviteeReleaseTest {
 
     @Test
     void directChatHasTheNewestVersionOfItsInviteesServer() {
-        server.gateway.peerStatuses =
-                List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_2, RoomVersion.WEFT_3), Release.CURRENT));
+        server.gateway.peerStatuses = List.of(new PeerStatus(
+                "b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_2, RoomVersion.WEFT_3), Release.CURRENT));
         assertVersionOfNewRoom(true, "org.dunmore.weft.1");
         assertVersionOfNewRoom(false, "org.dunmore.weft.2");
     }

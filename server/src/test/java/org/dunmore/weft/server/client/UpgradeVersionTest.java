@@ -29,7 +29,8 @@ class UpgradeVersionTest extends UpgradeFixture {
         west.gateway.peerStatuses =
                 List.of(new PeerStatus("b.test", null, true, 1, -1, "", missingVersions, Release.CURRENT));
 
-        JsonNode report = creator.get("/_weft/client/v1/rooms/" + roomId + "/upgrade").assertOk();
+        JsonNode report =
+                creator.get("/_weft/client/v1/rooms/" + roomId + "/upgrade").assertOk();
 
         assertThat(report.path("new_version").stringValue()).isEqualTo(expectedVersion.getIdentifier());
         assertThat(report.path(RoomUpgrades.OUTDATED_SERVERS)).hasSize(outdatedCount);

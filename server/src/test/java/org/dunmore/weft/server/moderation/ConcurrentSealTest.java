@@ -30,7 +30,8 @@ class ConcurrentSealTest extends TwoServerRoom {
 
     @BeforeEach
     void sendMessage() {
-        creator.setState(room, EventTypes.POWER_LEVELS, "", "{'users':{'%s':50,'%s':50}}".formatted(carol.id(), alice.id()));
+        creator.setState(
+                room, EventTypes.POWER_LEVELS, "", "{'users':{'%s':50,'%s':50}}".formatted(carol.id(), alice.id()));
         healServers();
         messageId = bob.sendText(room, "message");
     }
@@ -57,7 +58,13 @@ class ConcurrentSealTest extends TwoServerRoom {
     void canceledSealHidesNothing(boolean isEastLater) {
         (isEastLater ? east : west).wallMillis += 60_000;
         TestServer thirdSide = west.forkServer();
-        thirdSide.getUser("creator").setState(room, EventTypes.POWER_LEVELS, "", "{'users':{'%s':50,'%s':0}}".formatted(carol.id(), alice.id()));
+        thirdSide
+                .getUser("creator")
+                .setState(
+                        room,
+                        EventTypes.POWER_LEVELS,
+                        "",
+                        "{'users':{'%s':50,'%s':0}}".formatted(carol.id(), alice.id()));
         sealOnBothSides(alice, true);
         east.pullFrom(west, room);
         assertThat(carol.readTexts(room)).isEmpty();

@@ -359,7 +359,8 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         } else if (value < valueBefore && isRevocation(revocation, right, target)) {
             assertThat(listRevocationsOfSender(revocation))
                     .as("the revocations of the sender of %s", repair)
-                    .noneMatch(other -> descendsFrom(repair, other) && !isCanceledBefore(other, repair, revocation.getSender()));
+                    .noneMatch(other ->
+                            descendsFrom(repair, other) && !isCanceledBefore(other, repair, revocation.getSender()));
             assertThat(listLifts(revocation, right, target))
                     .as("the lifts that %s undoes", repair)
                     .noneMatch(lift -> descendsFrom(repair, lift)

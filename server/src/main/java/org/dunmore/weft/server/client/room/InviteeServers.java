@@ -66,7 +66,9 @@ final class InviteeServers {
     /** Like {@link #selectDefaultVersion}, for the member servers of a room of {@code oldVersion}. A lowered version must be newer than that. */
     RoomVersion selectUpgradeVersion(Set<String> serverNames, RoomVersion oldVersion) {
         RoomVersion version = selectVersion(streamNamedPeers(serverNames), RoomVersion.WEFT_2);
-        return version.compareTo(oldVersion) > 0 ? version : context.config().client().defaultRoomVersion();
+        return version.compareTo(oldVersion) > 0
+                ? version
+                : context.config().client().defaultRoomVersion();
     }
 
     private RoomVersion selectVersion(Stream<PeerStatus> peers, RoomVersion lowestVersion) {
@@ -86,7 +88,8 @@ final class InviteeServers {
                         "M_UNSUPPORTED_ROOM_VERSION",
                         "the server of " + userId + " does not support the room version " + version.getIdentifier()
                                 + " until its upgrade, only those up to "
-                                + RoomVersion.getNewestSupported(peer.missingRoomVersions()).getIdentifier()
+                                + RoomVersion.getNewestSupported(peer.missingRoomVersions())
+                                        .getIdentifier()
                                 + "; invite the user to a direct chat, or create a room with that room_version");
             }
         }

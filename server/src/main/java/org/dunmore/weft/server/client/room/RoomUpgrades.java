@@ -203,7 +203,8 @@ public final class RoomUpgrades {
                         + " on this server may send m.room.tombstone; its creators are " + listCreators(room)));
         return checkServers(room, requestedVersion)
                 .thenCompose(report -> {
-                    RoomVersion version = RoomPlan.parseVersion("new_version", report.path("new_version").stringValue());
+                    RoomVersion version = RoomPlan.parseVersion(
+                            "new_version", report.path("new_version").stringValue());
                     if (isDryRun) {
                         return CompletableFuture.completedFuture(report);
                     }
@@ -334,7 +335,10 @@ public final class RoomUpgrades {
                 .thenApply(_ -> {
                     RoomVersion version = requestedVersion != null
                             ? requestedVersion
-                            : services.memberships().inviteeServers.selectUpgradeVersion(serverNames, room.getStateGraph().getRoomVersion());
+                            : services.memberships()
+                                    .inviteeServers
+                                    .selectUpgradeVersion(
+                                            serverNames, room.getStateGraph().getRoomVersion());
                     ObjectNode report = JsonFields.createObject().put("new_version", version.getIdentifier());
                     ArrayNode outdatedNames = report.putArray(OUTDATED_SERVERS);
                     for (PeerStatus peer : context.gateway().getPeerStatuses()) {
@@ -350,9 +354,7 @@ public final class RoomUpgrades {
     }
 
     private static @Nullable RoomVersion parseOptionalVersion(@Nullable String identifier) {
-        return identifier == null
-                ? null
-                : RoomPlan.parseVersion("new_version", identifier);
+        return identifier == null ? null : RoomPlan.parseVersion("new_version", identifier);
     }
 
     private static void requireUpgradeRight(Room room, String userId) {
