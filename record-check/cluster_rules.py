@@ -98,6 +98,9 @@ def check_cluster(checker: Checker) -> None:
             for event in [model.graph.events[event_id]]
             if event.content.get("membership") == "join"
         }
+        # An origin erases an edit only after the erasure of its original.
+        erased_ids = {event_id for server in model.servers.values() for event_id in server["erased"]}
+        erasable_ids = model.redaction_targets | model.find_edits(erased_ids & model.redaction_targets)
         for index, server in model.servers.items():
             if (
                 index in joined_servers
@@ -106,7 +109,7 @@ def check_cluster(checker: Checker) -> None:
                 and not model.is_abandoned
             ):
                 checker.add_finding("D6_room_not_returned", room_id, index)
-            for event_id in server["erased"] - model.redaction_targets:
+            for event_id in server["erased"] - erasable_ids:
                 if not checker.record["rooms"][room_id]["graph"].events[event_id].sender or not any(
                     checker.rollbacks.values()
                 ):

@@ -63,10 +63,16 @@ class RoomModel:
                 self.redacted.add(target.event_id)
             self.shown.add(event_id)
         # An edit is served like an erased event while its original is redacted.
+        # The export of an erased edit has no relation, so the request supplies it.
+        contents = {event_id: event.content for event_id, event in events.items()} | {
+            send["event_id"]: send["body"]
+            for send in record["sends"]
+            if send["kind"] == "message" and send["event_id"] in events
+        }
         self.original_ids = {
             event_id: relation["event_id"]
-            for event_id, event in events.items()
-            if (relation := event.content.get("m.relates_to", {})).get("rel_type") == "m.replace"
+            for event_id, content in contents.items()
+            if (relation := content.get("m.relates_to", {})).get("rel_type") == "m.replace"
         }
         self.directly_redacted = set(self.redacted)
         self.redacted |= self.find_edits(self.directly_redacted)
