@@ -109,8 +109,14 @@ public final class Connection {
     long receivedDirectoryDigest;
     /** How many digests the peer may still answer with a summary. */
     int unansweredDigestCount;
-    /** The bytes of all sent messages but subscriptions. */
+    /** The bytes of all sent messages but subscriptions and summaries, which {@link Directory} charges. */
     long sentControlBytes;
+
+    boolean hasSentSummary;
+
+    /** The response to the peer's last summary. */
+    @Nullable
+    DirectoryTransfer directoryTransfer;
 
     @Nullable
     Set<String> features;
@@ -355,7 +361,7 @@ public final class Connection {
         byte[] frame = MessageCodec.encode(message);
         writeWindow.recordQueued(frame.length, scheduler.getNow());
         sentBytes += frame.length;
-        sentControlBytes += message instanceof Subscribe ? 0 : frame.length;
+        sentControlBytes += message instanceof Subscribe || message instanceof Message.DirectorySummary ? 0 : frame.length;
         scheduler.emitEffect(new Effect.Send(id, frame));
         liveness.recordSent(message);
         if (writeWindow.isBlocked(scheduler.getNow())) {

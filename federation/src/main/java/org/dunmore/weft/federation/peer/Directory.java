@@ -60,6 +60,7 @@ public final class Directory {
     private final Long2ObjectLinkedOpenHashMap<byte[]> records = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<ServerKey> revokedKeys = new HashSet<>();
     private long digest;
+    private long recordBytes;
     private int version;
     private boolean atHub;
     private boolean hasDescriptorOfOtherDisk;
@@ -201,15 +202,41 @@ public final class Directory {
     }
 
     long handleDigest(Connection connection, DirectoryDigest message) {
+        if (message.digest() == digest) {
+            cancelTransfer(connection);
+        }
         return fetcher.handleDigest(connection, message);
     }
 
+    /** Returns whether a peer has many records that this server lacks, and is sending them. */
+    public boolean isFetching() {
+        return fetcher.isFetching();
+    }
+
+    private static void cancelTransfer(Connection connection) {
+        if (connection.directoryTransfer != null) {
+            connection.directoryTransfer.cancelTransfer();
+            connection.directoryTransfer = null;
+        }
+    }
+
+    private void chargeSentBytes(Connection connection, long byteCount) {
+        long excessBytes = connection
+                .getPeer()
+                .directoryAllowance
+                .deductBytes(byteCount, recordBytes, context.scheduler().getNow());
+        connection.chargeOverhead(connection.getResponseCost(excessBytes), "the directory");
+    }
+
     private void sendSummary(Connection connection) {
-        connection.sendMessage(new DirectorySummary(records.keySet()
+        List<Long> hashes = records.keySet()
                 .longStream()
                 .limit(DirectorySummary.MAX_HASHES)
                 .boxed()
-                .toList()));
+                .toList();
+        connection.hasSentSummary = true;
+        connection.sendMessage(new DirectorySummary(hashes));
+        chargeSentBytes(connection, (long) Long.BYTES * hashes.size());
     }
 
     long handleSummary(Connection connection, DirectorySummary message) {
@@ -224,12 +251,13 @@ public final class Directory {
                 missing.add(record);
             }
         });
+        cancelTransfer(connection);
         if (!missing.isEmpty()) {
-            connection.scheduleOutbound(new DirectoryTransfer(connection, missing));
+            connection.directoryTransfer =
+                    new DirectoryTransfer(connection, missing, byteCount -> chargeSentBytes(connection, byteCount));
+            connection.scheduleOutbound(connection.directoryTransfer);
         }
-        return message.hashes().size()
-                + connection.getResponseCost(
-                        missing.stream().mapToLong(record -> record.length).sum());
+        return Math.max(message.hashes().size(), missing.size());
     }
 
     /** Stores the unknown records, and returns the cost. Throws {@link MalformedDataException}, before any write, for an invalid one. */
@@ -340,7 +368,7 @@ public final class Directory {
         Entry replaced = descriptorEntries.put(
                 name, new Entry(indexRecord(record), context.scheduler().getNow()));
         if (replaced != null) {
-            records.remove(replaced.hash);
+            recordBytes -= records.remove(replaced.hash).length;
             digest ^= replaced.hash;
         }
         getPeer(name).setDescriptor(descriptor);
@@ -351,6 +379,7 @@ public final class Directory {
     private long indexRecord(byte[] record) {
         long hash = hashRecord(record);
         records.put(hash, record);
+        recordBytes += record.length;
         digest ^= hash;
         return hash;
     }

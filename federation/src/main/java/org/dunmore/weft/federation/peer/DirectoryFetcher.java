@@ -48,16 +48,29 @@ final class DirectoryFetcher {
             waitingDigests.remove(connection);
             return 0;
         }
+        if (message.recordCount() < ownDigest.get().recordCount() - MAX_SMALL_DIFFERENCE && connection.hasSentSummary) {
+            // The peer is catching up, and sends another digest when it has done so.
+            waitingDigests.remove(connection);
+            return 0;
+        }
         if (message.recordCount() <= ownDigest.get().recordCount() + MAX_SMALL_DIFFERENCE) {
             waitingDigests.remove(connection);
             summarySender.accept(connection);
-        } else if (connection.getPeer().isOverWan()) {
+        } else if (connection.getPeer().isOverWan() || isFetchingOverLan()) {
             waitingDigests.put(connection, message);
             advanceFetch();
         } else {
             startFetch(connection, message);
         }
         return ownDigest.get().recordCount();
+    }
+
+    boolean isFetching() {
+        return scheduler.getNow() < getFetchEndMillis();
+    }
+
+    private boolean isFetchingOverLan() {
+        return fetch != null && !fetch.source.getPeer().isOverWan() && isFetching();
     }
 
     private void advanceFetch() {
@@ -68,7 +81,7 @@ final class DirectoryFetcher {
         if (waitingDigests.isEmpty()) {
             return;
         }
-        if (scheduler.getNow() >= getFetchEndMillis()) {
+        if (!isFetching()) {
             Map.Entry<Connection, DirectoryDigest> next = waitingDigests.pollFirstEntry();
             startFetch(next.getKey(), next.getValue());
         }

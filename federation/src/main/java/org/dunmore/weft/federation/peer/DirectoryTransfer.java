@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.peer;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 
 /** Encodes directory records only as fast as a connection takes them, so that a seed holds no copy for each new server. */
@@ -10,11 +11,18 @@ final class DirectoryTransfer implements Connection.StreamWorker {
 
     private final Connection connection;
     private final List<byte[]> records;
+    private final LongConsumer sentBytesListener;
     private int sentCount;
 
-    DirectoryTransfer(Connection connection, List<byte[]> records) {
+    DirectoryTransfer(Connection connection, List<byte[]> records, LongConsumer sentBytesListener) {
         this.connection = connection;
         this.records = records;
+        this.sentBytesListener = sentBytesListener;
+    }
+
+    /** Skips the unsent records. */
+    void cancelTransfer() {
+        sentCount = records.size();
     }
 
     @Override
@@ -27,6 +35,7 @@ final class DirectoryTransfer implements Connection.StreamWorker {
         List<byte[]> slice = records.subList(sentCount, Math.min(records.size(), sentCount + RECORDS_PER_MESSAGE));
         sentCount += slice.size();
         connection.sendMessage(new DirectoryRecords(slice));
+        sentBytesListener.accept(slice.stream().mapToLong(record -> record.length).sum());
         return slice.size();
     }
 }

@@ -43,6 +43,7 @@ public final class Peer {
     final FairQueue.Account outboundAccount = new FairQueue.Account();
 
     final TokenBucket overheadBudget = new TokenBucket(OVERHEAD_MICROS_PER_SECOND, OVERHEAD_BURST_MICROS);
+    final DirectoryAllowance directoryAllowance = new DirectoryAllowance();
     final Backoff protocolFaults = new Backoff(MIN_REFUSAL_MILLIS, MAX_REFUSAL_MILLIS);
     String evidence = "";
 

@@ -2,8 +2,12 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.wire.Message.Busy;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
@@ -33,6 +37,58 @@ class DirectoryGossipTest {
 
         assertThat(newServer.getNode().getPeerStatuses()).hasSameSizeAs(others);
         assertThat(recordCount).hasValueLessThan(others.size() * 3 / 2);
+    }
+
+    /** Long addresses give 100 descriptors the size of 700 usual ones. Each wipe of the last server costs another copy. */
+    @Test
+    void seedThrottlesAServerOnlyAfterSeveralCopiesOfALargeDirectory() {
+        Simulation simulation = new Simulation(1, 101);
+        SimulatedServer seed = simulation.getServer(0);
+        SimulatedServer newServer = simulation.getServers().getLast();
+        List<SimulatedServer> others = simulation.getServers().subList(0, newServer.getIndex());
+        simulation.getNetwork().addLink(others, List.of(newServer), 1_000_000_000, 10, 0);
+        others.forEach(server -> server.setSite("hub"));
+        others.subList(3, others.size())
+                .forEach(server -> server.setDeadAddresses(Collections.nCopies(7, "a".repeat(250) + ":1")));
+        others.forEach(SimulatedServer::start);
+        simulation.runFor(5000);
+        newServer.setSeeds(List.of(seed));
+        AtomicBoolean isThrottled = new AtomicBoolean();
+        simulation.addFrameListener((source, target, frame) -> isThrottled.compareAndSet(
+                false,
+                source.equals(seed) && target.equals(newServer) && MessageCodec.decode(frame) instanceof Busy));
+
+        for (int copyCount = 1; copyCount <= 8; copyCount++) {
+            newServer.start();
+            simulation.runFor(2000);
+            if (copyCount <= 3) {
+                assertThat(isThrottled).as("throttled at copy %d", copyCount).isFalse();
+                assertThat(newServer.getNode().getPeerStatuses()).hasSameSizeAs(others);
+            }
+            newServer.kill();
+            newServer.wipeDisk();
+        }
+
+        assertThat(isThrottled).isTrue();
+    }
+
+    @Test
+    void joinWaitsForADescriptorWhileTheDirectoryArrives() {
+        Simulation simulation = new Simulation(1, 3 * SERVER_COUNT);
+        SimulatedServer newServer = simulation.getServers().getLast();
+        List<SimulatedServer> others = simulation.getServers().subList(0, newServer.getIndex());
+        simulation.getNetwork().addLink(others, List.of(newServer), 16_000, 600, 0);
+        newServer.setSeeds(others.subList(0, 1));
+        others.subList(0, others.size() - 1).forEach(SimulatedServer::start);
+        simulation.runFor(10_000);
+        others.getLast().start();
+        RoomId roomId = simulation.createRoom(List.of(others.getLast()));
+        simulation.runFor(10_000);
+        newServer.start();
+
+        simulation.awaitResult(simulation.getUser(newServer.getIndex()).joinRoom(roomId, others.getLast()));
+
+        assertThat(newServer.isJoined(roomId)).isTrue();
     }
 
     @Test
