@@ -7,6 +7,8 @@ public final class RemoteFailureException extends RuntimeException {
     /** Why the request failed. */
     public enum Reason {
         UNREACHABLE,
+        /** The fetch continues, and the same request waits for it again. */
+        IN_PROGRESS,
         NOT_FOUND,
         FORBIDDEN,
         /** This server cannot store the response. */

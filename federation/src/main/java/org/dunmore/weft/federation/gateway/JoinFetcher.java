@@ -59,7 +59,7 @@ public final class JoinFetcher {
     /** How long after its request, or its last new event, a join waits for a source that does not answer at all. */
     private static final long SILENT_SOURCE_TIMEOUT_MILLIS = 15_000;
 
-    /** The same for a source that has answered a dial, as an overloaded one does, and for the seeds of a new server. */
+    /** The same for a source that has answered a dial, as an overloaded one does, and for the directory of a new server. */
     private static final long SLOW_SOURCE_TIMEOUT_MILLIS = 50_000;
 
     private static final long STALL_TIMEOUT_MILLIS = 15_000;
@@ -81,6 +81,9 @@ public final class JoinFetcher {
 
     /** How long all sources together may bring no event, plus the time that their bytes take at 8 kbit/s. */
     private static final long EVENTLESS_TIMEOUT_MILLIS = 100_000;
+
+    /** A request without a new event for this long gets a retryable error, because unverified bytes can extend its fetch. */
+    private static final long RESPONSE_TIMEOUT_MILLIS = 115_000;
 
     private static final int SLOW_LINK_BYTES_PER_MILLISECOND = 1;
 
@@ -183,6 +186,11 @@ public final class JoinFetcher {
         if (isJoined(join.roomId)) {
             return CompletableFuture.completedFuture(null);
         }
+        for (Join earlier : joinsByRoom.getOrDefault(join.roomId, new ArrayDeque<>())) {
+            if (earlier.future.isDone() && !earlier.isCanceled && !earlier.isFinished && earlier.isSameRequest(join)) {
+                return earlier.awaitResult();
+            }
+        }
         if (waitingCount >= MAX_WAITING_JOINS) {
             return CompletableFuture.failedFuture(new RemoteFailureException(
                     RemoteFailureException.Reason.UNREACHABLE, MAX_WAITING_JOINS + " joins are already waiting"));
@@ -190,10 +198,11 @@ public final class JoinFetcher {
         ArrayDeque<Join> joins = joinsByRoom.computeIfAbsent(join.roomId, _ -> new ArrayDeque<>());
         joins.add(join);
         waitingCount++;
+        CompletableFuture<Void> future = join.awaitResult();
         if (joins.size() == 1) {
             join.startJoin();
         }
-        return join.future;
+        return future;
     }
 
     private boolean isJoined(RoomId roomId) {
@@ -202,7 +211,9 @@ public final class JoinFetcher {
     }
 
     private final class Join {
-        final CompletableFuture<Void> future = new CompletableFuture<>();
+        /** The response to the latest request. */
+        CompletableFuture<Void> future = new CompletableFuture<>();
+
         private final RoomId roomId;
         private final String userId;
         private final List<String> invitingServers;
@@ -247,6 +258,7 @@ public final class JoinFetcher {
         private boolean anyTransferBroke;
         private boolean hasPrefetched;
         private boolean isCanceled;
+        private boolean isFinished;
 
         /** A source that has referred the join to itself, as one with a full disk does. */
         private @Nullable Peer fullSource;
@@ -266,6 +278,31 @@ public final class JoinFetcher {
             progressMillis = requestMillis;
         }
 
+        CompletableFuture<Void> awaitResult() {
+            future = new CompletableFuture<>();
+            scheduleResponseCheck(getRoomLength(), context.scheduler().getNow());
+            return future;
+        }
+
+        /** The room had {@code roomLength} events at the request or at their last arrival, at {@code sinceMillis}. */
+        private void scheduleResponseCheck(int roomLength, long sinceMillis) {
+            context.scheduler().scheduleAction(context.scheduler().getNow() + CHECK_INTERVAL_MILLIS, () -> {
+                long now = context.scheduler().getNow();
+                if (future.isDone()) {
+                    return;
+                }
+                if (getRoomLength() > roomLength) {
+                    scheduleResponseCheck(getRoomLength(), now);
+                } else if (now - sinceMillis < RESPONSE_TIMEOUT_MILLIS) {
+                    scheduleResponseCheck(roomLength, sinceMillis);
+                } else {
+                    future.completeExceptionally(new RemoteFailureException(
+                            RemoteFailureException.Reason.IN_PROGRESS,
+                            "the history of room " + roomId + " is still being fetched; repeat the join"));
+                }
+            });
+        }
+
         void startJoin() {
             long now = context.scheduler().getNow();
             boolean known = candidateServers.stream()
@@ -275,7 +312,7 @@ public final class JoinFetcher {
                 finishJoin(null);
             } else if (!known
                     && now - requestMillis
-                            < (peers.getConnections().isEmpty()
+                            < (peers.getConnections().isEmpty() || peers.getDirectory().isFetching()
                                     ? SLOW_SOURCE_TIMEOUT_MILLIS
                                     : DIRECTORY_TIMEOUT_MILLIS)) {
                 peers.requestDirectory();
@@ -677,6 +714,7 @@ public final class JoinFetcher {
         }
 
         private void finishJoin(@Nullable RemoteFailureException failure) {
+            isFinished = true;
             if (failure == null) {
                 future.complete(null);
             } else {

@@ -50,8 +50,17 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
                 .thenApply(result -> result.room.getId());
     }
 
-    /** Joins, asking {@code candidates} first for the history. */
+    /** Joins, asking {@code candidates} first for the history. Repeats the request while the fetch continues, as the web client does. */
     public CompletableFuture<EventId> joinRoom(RoomId roomId, SimulatedServer... candidates) {
+        return requestJoin(roomId, candidates)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof RemoteFailureException remote
+                                && remote.getReason() == RemoteFailureException.Reason.IN_PROGRESS
+                        ? joinRoom(roomId, candidates)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Makes one request of {@link #joinRoom}. */
+    public CompletableFuture<EventId> requestJoin(RoomId roomId, SimulatedServer... candidates) {
         List<String> names = Stream.of(candidates).map(SimulatedServer::getName).toList();
         return runRequest(
                         node -> node.prepareJoin(roomId, id, names).thenCompose(_ -> node.prepareSend(roomId)),

@@ -17,7 +17,6 @@ import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source announces events, sends none, and claims the longest delay that {@code Busy} can state. */
 class FalseDelayTest {
@@ -79,9 +78,6 @@ class FalseDelayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a whole pack can be checked, so its bytes extend the timeout as those of a slow link do",
-            withExceptions = AssertionError.class)
     void joinFailsWithinTwoMinutesIfItsSourceSendsAnEndlessPack() {
         AttackFixture fixture = createEndlessPackFixture();
         Simulation simulation = fixture.simulation;
@@ -89,9 +85,13 @@ class FalseDelayTest {
         fixture.startAttacks();
         simulation.runFor(1000);
 
-        CompletableFuture<EventId> join = simulation.getUser(2).joinRoom(roomId, simulation.getServer(1));
+        CompletableFuture<EventId> join = simulation.getUser(2).requestJoin(roomId, simulation.getServer(1));
 
         simulation.runUntil(join::isDone, 120_000, () -> "the join has no response");
+        assertThat(join.exceptionNow()).hasMessageContaining("is still being fetched");
+        CompletableFuture<EventId> repeatedJoin = simulation.getUser(2).joinRoom(roomId, simulation.getServer(1));
+        simulation.runUntil(repeatedJoin::isDone, 150_000, () -> "the repeated join has started another fetch");
+        assertThat(repeatedJoin.exceptionNow()).hasMessageContaining("is reachable");
     }
 
     /** Server 0 refuses the user until it has sent the invite. */

@@ -44,6 +44,7 @@ public final class ClientErrors {
                     case NOT_FOUND -> MatrixException.createNotFoundError(message);
                     case FORBIDDEN -> MatrixException.createForbiddenError(message);
                     case UNREACHABLE -> new MatrixException(502, "M_UNKNOWN", message);
+                    case IN_PROGRESS -> new MatrixException(503, "M_UNKNOWN", message, CATCH_UP_RETRY_MILLIS);
                     case DISK_FULL -> createDiskFullError();
                 };
             default -> exception;
