@@ -1,6 +1,7 @@
 package org.dunmore.weft.lab.cluster;
 
 import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -110,6 +111,22 @@ public final class ClusterSpec {
 
     public boolean appliesInitialWindow() {
         return useInstallerWindow && !links.isEmpty();
+    }
+
+    /**
+     * Returns the servers among which a blocked pair seeks its first relay: the unmetered ones with addresses of the labeled
+     * site that has the most. It is empty if no single site has.
+     */
+    public Set<Integer> findFirstRelays() {
+        List<List<Integer>> relaysBySite = sites.values().stream()
+                .map(site -> site.stream()
+                        .filter(index -> !metered.contains(index) && !natServers.contains(index))
+                        .toList())
+                .sorted(Comparator.comparingInt(relays -> -relays.size()))
+                .toList();
+        return labelSites && relaysBySite.size() > 1 && relaysBySite.get(0).size() > relaysBySite.get(1).size()
+                ? Set.copyOf(relaysBySite.getFirst())
+                : Set.of();
     }
 
     /** Returns the servers that an operator would name as seeds: a few honest, unmetered ones with addresses, far apart. */

@@ -130,6 +130,31 @@ public final class Topology {
         return groups;
     }
 
+    /**
+     * Returns {@link #findGroups}, with those groups merged that relays connect: each of their servers has an address, and is
+     * linked to every other server of {@code relays}.
+     */
+    public List<List<Integer>> findRelayedGroups(List<Integer> servers, Set<Integer> relays, Set<Integer> natServers) {
+        List<List<Integer>> groups = new ArrayList<>();
+        List<Integer> relayed = new ArrayList<>();
+        for (List<Integer> group : findGroups(servers)) {
+            boolean reachesRelays = !relays.isEmpty()
+                    && group.stream()
+                            .allMatch(server -> !natServers.contains(server)
+                                    && relays.stream().allMatch(relay -> isLinked(server, relay)));
+            if (!reachesRelays) {
+                groups.add(group);
+                continue;
+            }
+            if (relayed.isEmpty()) {
+                groups.add(relayed);
+            }
+            relayed.addAll(group);
+        }
+        Collections.sort(relayed);
+        return groups;
+    }
+
     private static Set<Integer> updateSet(Set<Integer> original, Set<Integer> servers, boolean isMember) {
         Set<Integer> result = new HashSet<>(original);
         if (isMember) {

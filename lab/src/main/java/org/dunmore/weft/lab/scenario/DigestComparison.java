@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.dunmore.weft.lab.load.Accounts;
 import org.dunmore.weft.lab.load.Tasks;
@@ -36,10 +38,15 @@ final class DigestComparison {
         return groups;
     }
 
-    static long countLocalEvents(RunContext context, List<Group> groups) {
-        return readDigests(context, groups).stream()
-                .mapToLong(Digest::eventCount)
-                .sum();
+    /** Returns the rooms in which a server of any host no longer has its {@code formerDigests}, a result of {@link #readDigests}. */
+    static Set<Integer> findChangedRooms(RunContext context, List<Group> groups, List<Digest> formerDigests) throws IOException {
+        Set<Digest> former = Set.copyOf(formerDigests);
+        List<Integer> rooms = readDigests(context, groups).stream()
+                .filter(digest -> !former.contains(digest))
+                .map(digest -> groups.get(digest.group).room)
+                .distinct()
+                .toList();
+        return new TreeSet<>(context.hosts().gatherElements(rooms, Integer[].class));
     }
 
     /** Polls until each group has been equal once, or until {@code deadlineMicros}. */
@@ -87,7 +94,7 @@ final class DigestComparison {
                 .collect(Collectors.joining("; "));
     }
 
-    private static List<Digest> readDigests(RunContext context, List<Group> groups) {
+    static List<Digest> readDigests(RunContext context, List<Group> groups) {
         List<Digest> unknown = new ArrayList<>();
         for (int group = 0; group < groups.size(); group++) {
             for (int server : groups.get(group).servers) {

@@ -2,7 +2,9 @@ package org.dunmore.weft.lab.scenario;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.dunmore.weft.lab.cluster.Cluster;
+import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.load.Accounts;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.RunClock;
@@ -19,6 +21,15 @@ record RunContext(
     List<List<List<Integer>>> findRoomGroups(Topology topology) {
         return getRooms().stream()
                 .map(room -> topology.findGroups(room.servers()))
+                .toList();
+    }
+
+    /** Returns {@link #findRoomGroups}, with the groups merged that a relay must connect. */
+    List<List<List<Integer>>> findRelayedRoomGroups(Topology topology) {
+        ClusterSpec spec = scenario.cluster();
+        Set<Integer> relays = spec.findFirstRelays();
+        return getRooms().stream()
+                .map(room -> topology.findRelayedGroups(room.servers(), relays, spec.natServers))
                 .toList();
     }
 

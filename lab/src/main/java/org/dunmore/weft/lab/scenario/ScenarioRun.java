@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.cluster.ResourceUsage;
@@ -35,6 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** One host's part of a run on a started cluster: set-up, steps, audit and the run record. */
 final class ScenarioRun {
     private static final int MAX_READ_COUNT = 4;
+    private static final int MAX_RELAY_WAIT_COUNT = 10;
 
     /** P4's bound. */
     private static final long CONVERGENCE_MICROS = 60_000_000;
@@ -132,16 +134,22 @@ final class ScenarioRun {
 
     /**
      * Records the rooms and the observers' timelines, and returns the final groups. A server can write an event by itself
-     * meanwhile, such as an automatic seal, so it repeats until the record shows one set of events.
+     * meanwhile, such as an automatic seal, so it repeats until the record shows one set of events. A room that changes during
+     * the last read is a problem, and gets no group, so that the checker does not compare reads of different times.
      */
     private List<List<List<Integer>>> recordRooms(
             StepExecutor executor, EventTable table, SyncClients syncClients, List<String> problems)
             throws IOException {
-        List<List<List<Integer>>> roomGroups = context.findRoomGroups(executor.getTopology());
+        List<List<List<Integer>>> roomGroups = executor.isConverged()
+                ? context.findRelayedRoomGroups(executor.getTopology())
+                : context.findRoomGroups(executor.getTopology());
         List<DigestComparison.Group> groups = DigestComparison.listGroups(roomGroups);
+        if (!roomGroups.equals(context.findRoomGroups(executor.getTopology()))) {
+            awaitRelayedGroups(groups);
+        }
         for (int readCount = 1; ; readCount++) {
             context.printProgress("reading the rooms back");
-            long formerEventCount = DigestComparison.countLocalEvents(context, groups);
+            List<DigestComparison.Digest> formerDigests = DigestComparison.readDigests(context, groups);
             if (executor.isConverged()) {
                 problems.addAll(DigestComparison.awaitEqualDigests(
                                 context, groups, context.hosts().awaitBarrier() + CONVERGENCE_MICROS)
@@ -158,11 +166,32 @@ final class ScenarioRun {
                 }
             }
             context.hosts().awaitBarrier();
-            boolean hasGrown = DigestComparison.countLocalEvents(context, groups) != formerEventCount;
-            if (!context.hosts().gatherValues(hasGrown, Boolean.class).contains(true)
-                    || !executor.isConverged()
-                    || readCount == MAX_READ_COUNT) {
-                return audit.removeLostGroups(roomGroups, executor.getReplacedDisks());
+            Set<Integer> changedRooms = executor.isConverged()
+                    ? DigestComparison.findChangedRooms(context, groups, formerDigests)
+                    : Set.of();
+            if (changedRooms.isEmpty() || readCount == MAX_READ_COUNT) {
+                List<List<List<Integer>>> finalGroups =
+                        new ArrayList<>(audit.removeLostGroups(roomGroups, executor.getReplacedDisks()));
+                for (int room : changedRooms) {
+                    problems.add("room " + room + " changed during read " + readCount + ", so its final reads are not checked");
+                    finalGroups.set(room, List.of());
+                }
+                return finalGroups;
+            }
+        }
+    }
+
+    /** The gaps of blocked pairs cross only after those of a heal, so this waits for equal groups while any room changes. */
+    private void awaitRelayedGroups(List<DigestComparison.Group> groups) throws IOException {
+        context.printProgress("awaiting the rooms of blocked pairs");
+        for (int waitCount = 0; waitCount < MAX_RELAY_WAIT_COUNT; waitCount++) {
+            List<DigestComparison.Digest> formerDigests = DigestComparison.readDigests(context, groups);
+            List<String> differences = DigestComparison.awaitEqualDigests(
+                            context, groups, context.hosts().awaitBarrier() + CONVERGENCE_MICROS)
+                    .differences();
+            if (differences.isEmpty()
+                    || DigestComparison.findChangedRooms(context, groups, formerDigests).isEmpty()) {
+                return;
             }
         }
     }

@@ -123,7 +123,10 @@ final class SimulatedTraffic {
         awaitEqualTips(SETUP_TIMEOUT_MILLIS);
     }
 
-    /** Runs until the honest servers in contact have equal tips in every room. */
+    /**
+     * Runs until the honest servers in contact have equal tips in every room. Running hostile members may write without end, so in
+     * their rooms each honest server needs only the tips that the others had at the start.
+     */
     void awaitEqualTips(long timeoutMillis) {
         for (Population.Room room : population.rooms()) {
             for (List<Integer> group : getTopology().findGroups(room.servers())) {
@@ -133,8 +136,16 @@ final class SimulatedTraffic {
                     // After a disk loss, no member in contact has a copy of the room.
                     continue;
                 }
+                boolean hasHostileMember = room.servers().stream()
+                        .anyMatch(server -> !population.isHonest(server) && getTopology().isRunning(server));
+                List<EventId> tipIds = members.stream()
+                        .flatMap(server -> Stream.ofNullable(server.findRoom(getRoomId(room))))
+                        .flatMap(held -> held.getTipIds().stream())
+                        .distinct()
+                        .toList();
                 simulation.runUntil(
-                        () -> simulation.hasConverged(getRoomId(room), members),
+                        () -> simulation.hasConverged(getRoomId(room), members)
+                                || (hasHostileMember && members.stream().allMatch(server -> tipIds.stream().allMatch(id -> server.hasEvent(getRoomId(room), id)))),
                         timeoutMillis,
                         () -> "the tips of room " + room.index() + " differ");
             }

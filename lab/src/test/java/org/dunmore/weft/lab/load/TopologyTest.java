@@ -23,6 +23,17 @@ class TopologyTest {
     }
 
     @Test
+    void relayJoinsTheGroupsThatReachItAndHaveAddresses() {
+        List<Integer> members = List.of(0, 1, 2);
+        assertThat(cut.findRelayedGroups(members, Set.of(3), Set.of())).containsExactly(members);
+        assertThat(cut.findRelayedGroups(members, Set.of(), Set.of())).isEqualTo(cut.findGroups(members));
+        assertThat(cut.findRelayedGroups(members, Set.of(3, 4), Set.of())).isEqualTo(cut.findGroups(members));
+        assertThat(cut.findRelayedGroups(members, Set.of(3), Set.of(0))).isEqualTo(cut.findGroups(members));
+        assertThat(cut.withBlock(Set.of(0), Set.of(3)).findRelayedGroups(members, Set.of(3), Set.of()))
+                .isEqualTo(cut.findGroups(members));
+    }
+
+    @Test
     void cutReplacesTheLastCutAndKeepsBlocks() {
         Topology next = cut.withBlock(Set.of(0), Set.of(3)).withCut(List.of(Set.of(1), Set.of(2)));
         assertThat(next.isLinked(0, 1)).isTrue();
