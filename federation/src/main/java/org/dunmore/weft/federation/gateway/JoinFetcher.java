@@ -312,7 +312,8 @@ public final class JoinFetcher {
                 finishJoin(null);
             } else if (!known
                     && now - requestMillis
-                            < (peers.getConnections().isEmpty() || peers.getDirectory().isFetching()
+                            < (peers.getConnections().isEmpty()
+                                            || peers.getDirectory().isFetching()
                                     ? SLOW_SOURCE_TIMEOUT_MILLIS
                                     : DIRECTORY_TIMEOUT_MILLIS)) {
                 peers.requestDirectory();

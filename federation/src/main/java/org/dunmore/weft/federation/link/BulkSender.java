@@ -1,6 +1,8 @@
 package org.dunmore.weft.federation.link;
 
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.HashSet;
+import java.util.Set;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -42,6 +44,9 @@ public final class BulkSender implements FairQueue.Worker {
     private long lastBurstMillis = Scheduler.DISTANT_PAST;
     private @Nullable OutboundWork chunkingStream;
 
+    /** The streams that were refused the right to chunk while {@link #chunkingStream} has it. They cannot overtake. */
+    private final Set<OutboundWork> refusedStreams = new HashSet<>();
+
     public BulkSender(LinkSchedulers links, Endpoint endpoint) {
         this.endpoint = endpoint;
         scheduler = links.scheduler;
@@ -73,6 +78,8 @@ public final class BulkSender implements FairQueue.Worker {
     public boolean tryStartChunking(OutboundWork stream) {
         if (chunkingStream == null) {
             chunkingStream = stream;
+        } else if (!stream.equals(chunkingStream)) {
+            refusedStreams.add(stream);
         }
         return stream.equals(chunkingStream);
     }
@@ -80,7 +87,10 @@ public final class BulkSender implements FairQueue.Worker {
     public void finishChunking(OutboundWork stream) {
         if (stream.equals(chunkingStream)) {
             chunkingStream = null;
+            refusedStreams.clear();
             endpoint.wakeSender();
+        } else {
+            refusedStreams.remove(stream);
         }
     }
 
@@ -163,7 +173,8 @@ public final class BulkSender implements FairQueue.Worker {
     private OutboundWork selectBulkStream() {
         return chunkingStream != null
                         && streams.containsBulkStream(chunkingStream)
-                        && streams.getBulkPriority() > MAX_OVERTAKING_BYTES
+                        && (streams.getBulkPriority() > MAX_OVERTAKING_BYTES
+                                || refusedStreams.contains(streams.getFirstBulkStream()))
                 ? chunkingStream
                 : streams.getFirstBulkStream();
     }

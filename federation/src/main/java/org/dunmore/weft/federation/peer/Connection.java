@@ -361,7 +361,8 @@ public final class Connection {
         byte[] frame = MessageCodec.encode(message);
         writeWindow.recordQueued(frame.length, scheduler.getNow());
         sentBytes += frame.length;
-        sentControlBytes += message instanceof Subscribe || message instanceof Message.DirectorySummary ? 0 : frame.length;
+        sentControlBytes +=
+                message instanceof Subscribe || message instanceof Message.DirectorySummary ? 0 : frame.length;
         scheduler.emitEffect(new Effect.Send(id, frame));
         liveness.recordSent(message);
         if (writeWindow.isBlocked(scheduler.getNow())) {

@@ -35,7 +35,8 @@ final class DirectoryTransfer implements Connection.StreamWorker {
         List<byte[]> slice = records.subList(sentCount, Math.min(records.size(), sentCount + RECORDS_PER_MESSAGE));
         sentCount += slice.size();
         connection.sendMessage(new DirectoryRecords(slice));
-        sentBytesListener.accept(slice.stream().mapToLong(record -> record.length).sum());
+        sentBytesListener.accept(
+                slice.stream().mapToLong(record -> record.length).sum());
         return slice.size();
     }
 }

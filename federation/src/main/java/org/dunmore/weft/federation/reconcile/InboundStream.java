@@ -126,6 +126,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private final RoomImporter importer;
     private final SiteMap sites;
     private final StreamBuffers buffers;
+    private final PartialPacks partialPacks;
     private final StreamModel model;
     private final RateMeter byteRate;
     private final ArrayDeque<Item> items = new ArrayDeque<>();
@@ -162,6 +163,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             RoomImporter importer,
             SiteMap sites,
             StreamBuffers buffers,
+            PartialPacks partialPacks,
             LinkState link,
             Listener listener,
             Connection connection,
@@ -172,6 +174,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         this.importer = importer;
         this.sites = sites;
         this.buffers = buffers;
+        this.partialPacks = partialPacks;
         model = new StreamModel(buffers.modelPermits);
         this.link = link;
         this.connection = connection;
@@ -287,8 +290,11 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             return;
         }
         recordProgress(chunk);
-        if (partialPack == null && chunk.offset() == 0 && end == chunk.packLength()) {
+        if (resumedPrefix != null && chunk.offset() == 0) {
+            partialPacks.recordRefusal(local.room().getId(), link.getPeer(), resumedPrefix);
             resumedPrefix = null;
+        }
+        if (partialPack == null && chunk.offset() == 0 && end == chunk.packLength()) {
             recordChunkEvents(chunk, chunk.bytes());
             enqueueItem(new Item(chunk.bytes(), PackCodec.readEventCount(chunk.bytes()), null));
             return;
@@ -304,6 +310,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             lastPackSlow = lastChunkMillis - packStartMillis > SLOW_PACK_MILLIS;
             endPartialPack();
             byte[] bytes = pack.getBuffer().length == end ? pack.getBuffer() : pack.toByteArray();
+            partialPacks.recordCompletion(local.room().getId(), link.getPeer(), bytes);
             enqueueItem(new Item(bytes, PackCodec.readEventCount(bytes), null));
         }
     }
@@ -318,15 +325,19 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         enqueueItem(new Item(new byte[STATUS_BYTES], 0, status));
     }
 
-    /** Releases the buffers, and returns the received part of a pack from which another stream can resume. */
-    byte @Nullable [] close() {
+    /** Stores the received part of a pack, from which another stream can resume. */
+    void storePartialPack() {
         // An earlier release would send the rest of a shorter pack between the chunks of another.
-        byte[] prefix = partialPack != null
-                        && partialPack.size() > 0
-                        && partialPackLength > PackChunk.MAX_BYTES
-                        && items.isEmpty()
-                ? partialPack.toByteArray()
-                : resumedPrefix;
+        if (partialPack != null
+                && partialPack.size() > 0
+                && partialPackLength > PackChunk.MAX_BYTES
+                && items.isEmpty()) {
+            partialPacks.putPrefix(local.room().getId(), link.getPeer(), partialPack.toByteArray());
+        }
+    }
+
+    void close() {
+        storePartialPack();
         endPartialPack();
         items.addAll(deferredItems);
         deferredItems.clear();
@@ -342,7 +353,6 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             buffers.hashingStream = null;
         }
         currentImport = null;
-        return prefix;
     }
 
     /** Returns whether the peer has said that more is coming. */
@@ -716,7 +726,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         }
         buffers.startReassembly(connection);
         ByteWriter pack = new ByteWriter(Math.min(chunk.packLength(), 16 * PackChunk.MAX_BYTES));
-        if (resumedPrefix != null && chunk.offset() > 0) {
+        if (resumedPrefix != null) {
             pack.writeBytes(resumedPrefix);
             addBufferedBytes(pack.size());
         }

@@ -46,6 +46,7 @@ final class InboundStreams {
                 importer,
                 sites,
                 table.buffers,
+                shared.partialPacks,
                 link,
                 listener,
                 connection,
@@ -58,10 +59,7 @@ final class InboundStreams {
     void closeStream(InboundStream stream) {
         streams.remove(stream);
         shared.streams.removeStream(stream);
-        byte[] prefix = stream.close();
-        if (prefix != null) {
-            shared.partialPacks.putPrefix(local.room().getId(), stream.link.getPeer(), prefix);
-        }
+        stream.close();
     }
 
     UnprovenErasures getUnprovenErasures() {
@@ -83,8 +81,10 @@ final class InboundStreams {
         return peer.isShared() ? sites.getOwnSiteSize() : 1;
     }
 
-    byte @Nullable [] takePartialPack(Peer source) {
-        return shared.partialPacks.takePrefix(local.room().getId(), source);
+    /** A connection can outlast an outage, so the streams of silent sources count as interrupted. */
+    byte @Nullable [] findPartialPack(Peer source) {
+        streams.stream().filter(stream -> isSilent(stream.connection)).forEach(InboundStream::storePartialPack);
+        return shared.partialPacks.findPrefix(local.room().getId(), source);
     }
 
     /** Returns a copy, so that the caller may close streams while it iterates. */

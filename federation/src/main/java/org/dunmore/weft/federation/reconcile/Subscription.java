@@ -558,7 +558,7 @@ public final class Subscription implements InboundStream.Listener {
                 && current.hasFeature(RangeRequest.FEATURE)
                 && streams.listRemoteGapStreams().stream().anyMatch(InboundStream::supportsRanges);
         wastedBytes = 0;
-        byte[] prefix = sharesGap ? null : streams.takePartialPack(peer);
+        byte[] prefix = sharesGap ? null : streams.findPartialPack(peer);
         inbound = streams.openStream(link, this, current, prefix);
 
         if (peer.isShared()) {

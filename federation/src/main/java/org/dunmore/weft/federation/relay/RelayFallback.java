@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
@@ -51,9 +52,12 @@ final class RelayFallback {
         List<Peer> targets = peers.getDirectory().getPeers().stream()
                 .filter(peer -> needsRelay(peer, now))
                 .toList();
-        // During a heal the direct path may be about to return, and the links are full.
-        if (!targets.isEmpty() && !peers.yieldsToHeal() && !peers.hasFullLink()) {
-            List<RelayLink> relays = connectToRelays();
+        // During a heal the direct path may be about to return, and the WAN links are full. A LAN is not affected.
+        boolean excludesWan = !targets.isEmpty() && (peers.yieldsToHeal() || peers.hasFullLink());
+        Predicate<Peer> isPermitted = peer -> !excludesWan || !peer.isOverWan();
+        targets = targets.stream().filter(isPermitted).toList();
+        if (!targets.isEmpty()) {
+            List<RelayLink> relays = connectToRelays(isPermitted);
             targets.forEach(target -> searchRoute(target, relays, now));
         }
     }
@@ -77,11 +81,11 @@ final class RelayFallback {
     }
 
     /** Requests connections to the first reachable candidates, and returns those that are open. */
-    private List<RelayLink> connectToRelays() {
+    private List<RelayLink> connectToRelays(Predicate<Peer> isPermitted) {
         List<RelayLink> relays = new ArrayList<>();
         int reachableCount = 0;
         int probedCount = 0;
-        for (Peer candidate : rankCandidates()) {
+        for (Peer candidate : rankCandidates().stream().filter(isPermitted).toList()) {
             if (!candidate.isUnreachable()) {
                 peers.getPlanner().requestConnection(candidate, DialPriority.LAZY);
                 RelayLink link = links.get(candidate.getName());

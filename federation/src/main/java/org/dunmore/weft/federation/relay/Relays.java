@@ -167,8 +167,8 @@ public final class Relays {
                 ? service.spliceCircuit(link, request)
                 : tunnels != null
                         && !request.serverName().equals(context.getServerName())
-                        // A blocked pair waits until the gaps on the direct paths have crossed.
-                        && (context.settings().isBehindNat() || !peers.hasFullLink())
+                        // Over a WAN, a blocked pair waits until the gaps on the direct paths have crossed.
+                        && (context.settings().isBehindNat() || !link.getPeer().isOverWan() || !peers.hasFullLink())
                         && tunnels.acceptTunnel(link, request);
     }
 

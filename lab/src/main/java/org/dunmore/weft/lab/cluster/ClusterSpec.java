@@ -1,7 +1,7 @@
 package org.dunmore.weft.lab.cluster;
 
-import java.util.HashSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,7 +124,9 @@ public final class ClusterSpec {
                         .toList())
                 .sorted(Comparator.comparingInt(relays -> -relays.size()))
                 .toList();
-        return labelSites && relaysBySite.size() > 1 && relaysBySite.get(0).size() > relaysBySite.get(1).size()
+        return labelSites
+                        && relaysBySite.size() > 1
+                        && relaysBySite.get(0).size() > relaysBySite.get(1).size()
                 ? Set.copyOf(relaysBySite.getFirst())
                 : Set.of();
     }

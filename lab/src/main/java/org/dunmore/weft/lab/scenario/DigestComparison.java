@@ -39,7 +39,8 @@ final class DigestComparison {
     }
 
     /** Returns the rooms in which a server of any host no longer has its {@code formerDigests}, a result of {@link #readDigests}. */
-    static Set<Integer> findChangedRooms(RunContext context, List<Group> groups, List<Digest> formerDigests) throws IOException {
+    static Set<Integer> findChangedRooms(RunContext context, List<Group> groups, List<Digest> formerDigests)
+            throws IOException {
         Set<Digest> former = Set.copyOf(formerDigests);
         List<Integer> rooms = readDigests(context, groups).stream()
                 .filter(digest -> !former.contains(digest))

@@ -173,7 +173,8 @@ final class ScenarioRun {
                 List<List<List<Integer>>> finalGroups =
                         new ArrayList<>(audit.removeLostGroups(roomGroups, executor.getReplacedDisks()));
                 for (int room : changedRooms) {
-                    problems.add("room " + room + " changed during read " + readCount + ", so its final reads are not checked");
+                    problems.add("room " + room + " changed during read " + readCount
+                            + ", so its final reads are not checked");
                     finalGroups.set(room, List.of());
                 }
                 return finalGroups;
@@ -190,7 +191,8 @@ final class ScenarioRun {
                             context, groups, context.hosts().awaitBarrier() + CONVERGENCE_MICROS)
                     .differences();
             if (differences.isEmpty()
-                    || DigestComparison.findChangedRooms(context, groups, formerDigests).isEmpty()) {
+                    || DigestComparison.findChangedRooms(context, groups, formerDigests)
+                            .isEmpty()) {
                 return;
             }
         }

@@ -137,7 +137,8 @@ final class SimulatedTraffic {
                     continue;
                 }
                 boolean hasHostileMember = room.servers().stream()
-                        .anyMatch(server -> !population.isHonest(server) && getTopology().isRunning(server));
+                        .anyMatch(server ->
+                                !population.isHonest(server) && getTopology().isRunning(server));
                 List<EventId> tipIds = members.stream()
                         .flatMap(server -> Stream.ofNullable(server.findRoom(getRoomId(room))))
                         .flatMap(held -> held.getTipIds().stream())
@@ -145,7 +146,10 @@ final class SimulatedTraffic {
                         .toList();
                 simulation.runUntil(
                         () -> simulation.hasConverged(getRoomId(room), members)
-                                || (hasHostileMember && members.stream().allMatch(server -> tipIds.stream().allMatch(id -> server.hasEvent(getRoomId(room), id)))),
+                                || (hasHostileMember
+                                        && members.stream()
+                                                .allMatch(server -> tipIds.stream()
+                                                        .allMatch(id -> server.hasEvent(getRoomId(room), id)))),
                         timeoutMillis,
                         () -> "the tips of room " + room.index() + " differ");
             }

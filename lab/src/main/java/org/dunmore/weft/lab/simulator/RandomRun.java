@@ -7,7 +7,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: set-up, a random workload under random faults, and then convergence with some and with all servers. */
-final class RandomRun {
+final class RandomRun implements SeededRun {
     private static final long CHECK_INTERVAL_MILLIS = 500;
 
     /** Convergence must last this long, so that the effects of frames in flight are checked too. */
@@ -60,12 +60,13 @@ final class RandomRun {
                 : percentile < 98 ? random.nextInt(7, 20) : random.nextInt(20, 81);
     }
 
-    Simulation getSimulation() {
+    @Override
+    public Simulation getSimulation() {
         return simulation;
     }
 
-    /** Runs the seed. Throws {@link AssertionError} for a broken promise, and whatever a node throws. */
-    Summary runSeed() {
+    @Override
+    public Summary runSeed() {
         RandomWorkload workload = new RandomWorkload(simulation, RandomTopology.configureServers(simulation));
         RandomFaults faults = new RandomFaults(simulation);
         RandomAttack attack = new RandomAttack(simulation);

@@ -45,6 +45,12 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--evictions", description = "Let servers evict history to a reliable and an unreliable archive.")
     private boolean evictsHistory;
 
+    @Option(
+            names = "--flapping",
+            description =
+                    "Instead of the faults, let a thin link flap throughout, with contacts shorter than one pack.")
+    private boolean flapsLink;
+
     private long passedCount;
     private long failedCount;
     private long stepCount;
@@ -61,7 +67,7 @@ public final class SimulateCommand implements Callable<Integer> {
             replaySeed(selection.seed);
         } else {
             SeedRange.parseRange(selection.range).runSeeds(threadCount, seed -> {
-                var _ = runSeed(seed, _ -> new RandomRun(seed, evictsHistory));
+                var _ = runSeed(seed, this::createRun);
             });
         }
         System.out.printf(
@@ -78,8 +84,12 @@ public final class SimulateCommand implements Callable<Integer> {
         return failedCount == 0 ? 0 : 1;
     }
 
+    private SeededRun createRun(long seed) {
+        return flapsLink ? new FlappingRun(seed) : new RandomRun(seed, evictsHistory);
+    }
+
     private void replaySeed(long seed) {
-        RandomRun run = new RandomRun(seed, evictsHistory);
+        SeededRun run = createRun(seed);
         Simulation simulation = run.getSimulation();
         simulation.setTraceOutput(System.out::println);
         if (printsFrames) {
@@ -93,7 +103,7 @@ public final class SimulateCommand implements Callable<Integer> {
         });
     }
 
-    private Optional<Throwable> runSeed(long seed, LongFunction<RandomRun> runFactory) {
+    private Optional<Throwable> runSeed(long seed, LongFunction<SeededRun> runFactory) {
         try {
             recordSummary(runFactory.apply(seed).runSeed());
             return Optional.empty();
@@ -115,8 +125,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private synchronized void recordFailure(long seed, Throwable failure) {
         failedCount++;
-        System.out.println(
-                "FAILED ./weft simulate --seed " + seed + (evictsHistory ? " --evictions" : "") + ": " + failure);
+        System.out.println("FAILED ./weft simulate --seed " + seed
+                + (flapsLink ? " --flapping" : evictsHistory ? " --evictions" : "") + ": " + failure);
     }
 
     private static void traceLogs(Simulation simulation, SimulatedServer server) {

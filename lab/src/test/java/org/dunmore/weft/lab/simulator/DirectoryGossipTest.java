@@ -55,8 +55,7 @@ class DirectoryGossipTest {
         newServer.setSeeds(List.of(seed));
         AtomicBoolean isThrottled = new AtomicBoolean();
         simulation.addFrameListener((source, target, frame) -> isThrottled.compareAndSet(
-                false,
-                source.equals(seed) && target.equals(newServer) && MessageCodec.decode(frame) instanceof Busy));
+                false, source.equals(seed) && target.equals(newServer) && MessageCodec.decode(frame) instanceof Busy));
 
         for (int copyCount = 1; copyCount <= 8; copyCount++) {
             newServer.start();

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Links that fail and return throughout. Times are simulated. */
 class FlappingLinkTest {
@@ -37,6 +39,46 @@ class FlappingLinkTest {
         network.cutGroups(simulation.selectServers(0), simulation.selectServers(1));
 
         assertThat(fixture.awaitEvent(1, fixture.sendMessage(0))).isLessThan(Simulation.CONVERGENCE_MILLIS);
+    }
+
+    @Test
+    void randomRunsConvergeWhileALinkFlaps() {
+        ParallelSeeds.assertSeedsPass(1, 8, seed -> new FlappingRun(seed).runSeed());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each contact can join another pair of servers, whose pack differs or has its own partial copy",
+            withExceptions = AssertionError.class)
+    void gapCrossesAFlappingLinkWithinItsBound() {
+        LongStream.of(70, 77, 13, 5, 103, 115).forEach(seed -> new FlappingRun(seed, false).runSeed());
+    }
+
+    /** Servers 1 to 3 hold the same pack, and each contact reaches only one of them. Server 5 reconnects in between. */
+    @Test
+    void packResumesFromTheLongestPartOfAnySource() {
+        TreeFixture fixture =
+                new TreeFixture("aaaabc").addLink("ab", 128_000, 200).addLink("bc", 128_000, 40);
+        Simulation simulation = fixture.startServers().simulation;
+        RoomId roomId = fixture.createRankedRoom(1, 2, 3, 0, 4, 5);
+        List<SimulatedServer> camp = fixture.selectSites("b");
+        fixture.cutSites("a", "bc");
+        EventId eventId =
+                simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, MESSAGE_COUNT, MESSAGE_BYTES));
+        simulation.awaitConvergence(roomId, fixture.selectSites("a"));
+        simulation.getServer(0).kill();
+        simulation.runFor(20_000);
+
+        for (int index = 0; index < MAX_CONTACT_COUNT && !camp.getFirst().hasEvent(roomId, eventId); index++) {
+            fixture.network.healNetwork(simulation.selectServers(1 + index % 3), camp);
+            simulation.runFor(10_000);
+            fixture.cutSites("b", "ac");
+            simulation.runFor(40_000);
+            fixture.network.healNetwork(camp, fixture.selectSites("c"));
+            simulation.runFor(10_000);
+        }
+
+        assertThat(camp.getFirst().hasEvent(roomId, eventId)).isTrue();
     }
 
     @Test
