@@ -40,6 +40,7 @@ An archive can lie, and no check short of reading all chunks proves that it hold
 
 - **A wiped server's keys.** They are as lost as the contents would have been without an eviction, and the same members return the room. Keys in the server log would decrypt contents without their IDs, parents and senders, and would have to be erased on the replicas too.
   The old chunks stay on the archive, because no message lists them.
+- **A rebuild fetches evicted history.** Salvaged events are imported as packs, which derive each ID from the content and need the signatures. Keeping stubs needs a second import that verifies neither, and that is not built.
 
 ## Two changes that were withdrawn
 
