@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.opentest4j.AssertionFailedError;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -95,6 +97,23 @@ class SoleRoomCopyTest {
         owner.listHolders().forEach(holder -> holder.getNode().getLogHost().setPoolSize(() -> 2L << 30));
 
         simulation.runUntil(() -> countChunks() > 0, 20_000, () -> "the room has not entered the log");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an unreachable server counts as a holder for a day", withExceptions = AssertionFailedError.class)
+    void messageSentWhileTheOtherServerIsDownSurvivesAWipe() {
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        owner.putRows(0, 1, "account");
+        owner.awaitReplication(60_000);
+        fixture.getServer(1).kill();
+        EventId messageId = fixture.sendMessage(0);
+        simulation.runFor(3_600_000);
+
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        fixture.getServer(1).start();
+        simulation.runFor(300_000);
+
+        assertThat(fixture.hasEvent(0, messageId)).as("the message has returned").isTrue();
     }
 
     private int countChunks() {
