@@ -14,3 +14,5 @@ The least quota of the replicas counts for records, because a log that outgrows 
 The largest counts for uploads, because a replica can go without them.
 
 A replica enforces looser limits than it announces. A refused write makes an owner replace it, and an announcement can be outdated.
+
+Two servers on loopback, on a loaded machine with 32 cores, copied 315 MiB of uploads in 249 s, and returned 270 MiB in 48 s after a wipe. No message took over 0.33 s meanwhile. That was one run.

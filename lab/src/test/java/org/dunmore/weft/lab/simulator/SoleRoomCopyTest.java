@@ -1,7 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.opentest4j.AssertionFailedError;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -13,6 +11,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A room that no other server holds is in the server log. */
 class SoleRoomCopyTest {
@@ -100,7 +100,9 @@ class SoleRoomCopyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an unreachable server counts as a holder for a day", withExceptions = AssertionFailedError.class)
+    @ExpectedToFail(
+            value = "an unreachable server counts as a holder for a day",
+            withExceptions = AssertionFailedError.class)
     void messageSentWhileTheOtherServerIsDownSurvivesAWipe() {
         Fixture fixture = Fixture.createFixture(simulation, 2);
         owner.putRows(0, 1, "account");
@@ -113,7 +115,9 @@ class SoleRoomCopyTest {
         fixture.getServer(1).start();
         simulation.runFor(300_000);
 
-        assertThat(fixture.hasEvent(0, messageId)).as("the message has returned").isTrue();
+        assertThat(fixture.hasEvent(0, messageId))
+                .as("the message has returned")
+                .isTrue();
     }
 
     private int countChunks() {
