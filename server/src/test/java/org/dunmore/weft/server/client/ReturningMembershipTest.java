@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A heal restores a join after its user has acted on its absence. North demotes the moderator of south in a split. */
 class ReturningMembershipTest {
@@ -48,9 +46,6 @@ class ReturningMembershipTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a profile change is queued only for joined rooms",
-            withExceptions = AssertionFailedError.class)
     void canceledKickReturnsTheUserWithTheCurrentProfile() {
         demoteModeratorInASplit();
         moderator.changeMembership(roomId, "kick", member.id).assertOk();
@@ -59,6 +54,24 @@ class ReturningMembershipTest {
                 .assertOk();
 
         healAndRestart();
+
+        member.get(roomPath + "/state/m.room.member/" + member.id)
+                .assertBody("{'membership':'join','displayname':'New Name'}");
+    }
+
+    @Test
+    void suspendedProfileUpdateResumesWithoutARestart() {
+        demoteModeratorInASplit();
+        moderator.changeMembership(roomId, "kick", member.id).assertOk();
+        west.pullFrom(south, roomId);
+        member.put("/profile/" + member.id + "/displayname", "{'displayname':'New Name'}")
+                .assertOk();
+        ApiFixture.awaitScheduledTasks(600);
+
+        west.pullFrom(north, roomId);
+        // The state listener schedules the poll within the first wait.
+        ApiFixture.awaitScheduledTasks(100);
+        ApiFixture.awaitScheduledTasks(600);
 
         member.get(roomPath + "/state/m.room.member/" + member.id)
                 .assertBody("{'membership':'join','displayname':'New Name'}");

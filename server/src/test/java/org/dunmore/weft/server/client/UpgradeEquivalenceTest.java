@@ -11,10 +11,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
@@ -42,22 +47,23 @@ class UpgradeEquivalenceTest {
             servers.stream().map(server -> server.registerUser("member")).toList();
     private final List<User> targets =
             Stream.concat(members.stream(), Stream.of(moderator)).toList();
+    private final List<String> sealKeys = Stream.of("user:" + members.getFirst().id, "server:d.test")
+            .map(stateKey -> EventTypes.SEAL + "/" + stateKey)
+            .toList();
     private final String creatorIds =
             creators.stream().map(user -> "'" + user.id + "'").toList().toString();
     private final String firstId = createRoom();
     private final String controlId = createRoom();
     private final List<String> history = new ArrayList<>();
 
-    /**
-     * The users whose invites can differ by design. Leaving a replacement also declines the concurrent invites to earlier rooms. And only
-     * within one room can a ban that is later lifted cancel a concurrent invite.
-     */
-    private final Set<User> usersWithUncertainInvites = new HashSet<>();
+    /** Leaving a replacement also declines the concurrent invites to earlier rooms. */
+    private final Set<User> usersWhoLeftAReplacement = new HashSet<>();
 
     @ParameterizedTest
     @MethodSource("org.dunmore.weft.server.client.RandomUpgradesTest#listSeeds")
     void lastRoomEqualsARoomThatWasNeverUpgraded(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
+        SplittableRandom sealRandom = new SplittableRandom(-seed);
         for (int phase = 0; phase < PHASE_COUNT; phase++) {
             // The moderator's first changes are concurrent with an upgrade.
             ApiFixture isolated = phase == 0 ? servers.getLast() : servers.get(random.nextInt(servers.size()));
@@ -71,7 +77,7 @@ class UpgradeEquivalenceTest {
                 if (phase == 0 && step == STEPS_PER_PHASE / 3) {
                     upgradeRoom(creators.getFirst(), awaitEquivalence(creators.getFirst(), List.of()));
                 }
-                applyRandomStep(random);
+                applyRandomStep(random, sealRandom);
             }
         }
         federation.healSplit();
@@ -92,7 +98,7 @@ class UpgradeEquivalenceTest {
         return findLastRoom(creator);
     }
 
-    private void applyRandomStep(SplittableRandom random) {
+    private void applyRandomStep(SplittableRandom random, SplittableRandom sealRandom) {
         int serverIndex = Math.min(random.nextInt(servers.size() + 1), servers.size() - 1);
         User creator = creators.get(serverIndex);
         String roomId = awaitEquivalence(creator, List.of(members.get(serverIndex)));
@@ -102,17 +108,20 @@ class UpgradeEquivalenceTest {
         User member = members.get(serverIndex);
         String settingPath = "/state/x.setting/" + serverIndex;
         int value = random.nextInt(4) * 20;
+        if (sealRandom.nextInt(3) == 0) {
+            String sealPath = "/state/" + sealKeys.get(sealRandom.nextInt(sealKeys.size()));
+            String content = "{'sealed':%b,'reason':'%d'}".formatted(sealRandom.nextInt(3) > 0, history.size());
+            applyToBothRooms(
+                    sealPath + " " + content,
+                    sender,
+                    roomId,
+                    (user, id) -> user.put("/rooms/" + id + sealPath, content));
+        }
         switch (random.nextInt(20)) {
             case 0 -> upgradeRoom(creator, roomId);
             case 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 -> {
                 String action =
                         List.of("ban", "kick", "unban", "invite", "invite").get(random.nextInt(5));
-                if (action.equals("unban")
-                        && readEntries(creator, controlId, targets)
-                                .getOrDefault(target.id, "")
-                                .startsWith("ban")) {
-                    usersWithUncertainInvites.add(target);
-                }
                 applyToBothRooms(
                         action + " " + target.id,
                         sender,
@@ -120,14 +129,14 @@ class UpgradeEquivalenceTest {
                         (user, id) -> user.changeMembership(id, action, target.id));
             }
             case 11, 12, 13 -> {
-                if (!usersWithUncertainInvites.contains(member)) {
+                if (!hasUncertainInvite(creator, member)) {
                     applyToBothRooms("join", member, roomId, User::joinRoom);
                 }
             }
             case 14 -> {
                 if (listJoinedRooms(member).contains(controlId)) {
                     if (!roomId.equals(firstId)) {
-                        usersWithUncertainInvites.add(member);
+                        usersWhoLeftAReplacement.add(member);
                     }
                     applyToBothRooms("leave", member, roomId, (user, id) -> user.post("/rooms/" + id + "/leave", "{}"));
                 }
@@ -184,11 +193,12 @@ class UpgradeEquivalenceTest {
                     .body()
                     .path("membership")
                     .asString("leave");
-            if (usersWithUncertainInvites.contains(user)) {
+            boolean isUncertain = hasUncertainInvite(reader, user);
+            if (isUncertain) {
                 membership = membership.replace("invite", "leave");
             }
             if (!movedUsers.contains(user)) {
-                membership = membership.replace("join", usersWithUncertainInvites.contains(user) ? "leave" : "invite");
+                membership = membership.replace("join", isUncertain ? "leave" : "invite");
             }
             entries.put(user.id, membership + " " + levels.path(user.id).asString(""));
         }
@@ -196,7 +206,32 @@ class UpgradeEquivalenceTest {
             String key = "x.setting/" + index;
             entries.put(key, reader.get(statePath + key).body().path("value").asString(""));
         }
+        sealKeys.forEach(key -> entries.put(
+                key, reader.get(statePath + key).body().path("sealed").asString("false")));
         return entries;
+    }
+
+    /** Returns whether the invite of {@code user} can differ by design on the server of {@code reader}. */
+    private boolean hasUncertainInvite(User reader, User user) {
+        ApiFixture server = servers.get(creators.indexOf(reader));
+        return usersWhoLeftAReplacement.contains(user)
+                || ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(
+                                hasInviteConcurrentWithBan(server.getRoom(controlId), user)))
+                        .join();
+    }
+
+    /** Only within one room can a ban that is later lifted cancel a concurrent invite. A member event that follows both decides again. */
+    private static boolean hasInviteConcurrentWithBan(Room room, User user) {
+        List<StateEvent> events = room.getStateGraph().listEventsOfKey(EventTypes.MEMBER, user.id);
+        BiPredicate<StateEvent, StateEvent> includesEvent =
+                (later, earlier) -> room.getStateGraph().includesEvent(later.getFrontierAfter(), earlier);
+        return events.stream()
+                .filter(invite -> invite.getMembership() == Membership.INVITE)
+                .anyMatch(invite -> events.stream()
+                        .filter(ban -> ban.getMembership() == Membership.BAN)
+                        .anyMatch(ban -> events.stream()
+                                .noneMatch(
+                                        event -> includesEvent.test(event, invite) && includesEvent.test(event, ban))));
     }
 
     private String findLastRoom(User user) {

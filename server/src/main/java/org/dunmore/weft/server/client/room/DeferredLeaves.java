@@ -88,8 +88,7 @@ final class DeferredLeaves {
 
     /** Records the leave if a merge can return a membership of the user. A null {@code reason} keeps an earlier one. */
     void addLeave(Room room, String userId, @Nullable String reason) {
-        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        if ((member != null && Memberships.isPresent(member.getMembership())) || !mayReturn(room, userId, member)) {
+        if (!isReturnPossible(room, userId)) {
             return;
         }
         JsonFields.requireMaxBytes("reason", Objects.requireNonNullElse(reason, ""), MAX_REASON_BYTES);
@@ -99,6 +98,12 @@ final class DeferredLeaves {
                 userId,
                 room.getLength(),
                 reason == null && earlier != null ? earlier.path("reason").stringValue(null) : reason);
+    }
+
+    /** Returns whether {@code userId} is neither joined nor invited, and a merge can return such a membership. */
+    static boolean isReturnPossible(Room room, String userId) {
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        return (member == null || !Memberships.isPresent(member.getMembership())) && mayReturn(room, userId, member);
     }
 
     /** Only the user's own leave is final, and only for the joins and invites that precede it. */

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +54,9 @@ final class ProfileUpdates {
     /** The length of the room's log at the profile change, or 0 for a returned event. */
     private final Map<Member, Integer> roomLengthsByMember = new LinkedHashMap<>();
 
+    /** The updates of removed users, whose join a heal can return. The values are those of {@link #roomLengthsByMember}. */
+    private final Map<RoomId, Map<Member, Integer>> suspendedUpdatesByRoom = new HashMap<>();
+
     private final Set<Member> runningUpdates = new HashSet<>();
     private boolean pollScheduled;
 
@@ -74,7 +78,22 @@ final class ProfileUpdates {
                 addMember(new Member(userId, room.getId()), 0);
             }
         });
+        context.feed().addStateListener(this::resumeUpdates);
         schedulePoll();
+    }
+
+    private void resumeUpdates(Room room) {
+        Map<Member, Integer> updates = suspendedUpdatesByRoom.get(room.getId());
+        if (updates != null) {
+            updates.keySet().stream()
+                    .filter(member -> !DeferredLeaves.isReturnPossible(room, member.userId))
+                    .toList()
+                    .forEach(member -> roomLengthsByMember.putIfAbsent(member, updates.remove(member)));
+            if (updates.isEmpty()) {
+                suspendedUpdatesByRoom.remove(room.getId());
+            }
+            schedulePoll();
+        }
     }
 
     private void moveFormat6Rows(ReplicatedTable profiles) {
@@ -90,12 +109,22 @@ final class ProfileUpdates {
     }
 
     /** Call it in the task that stores the profile, so that both commit together. */
-    void recordChange(String userId, List<Room> joinedRooms) {
+    void recordChange(String userId, List<Room> rooms) {
         if (mayRoomsReturn() && changedUserIds.add(userId)) {
             table.put(JsonFields.createObject().put("user_id", userId), USER_PREFIX, userId);
         }
-        joinedRooms.forEach(room -> addMember(new Member(userId, room.getId()), room.getLength()));
+        rooms.forEach(room -> addMember(new Member(userId, room.getId()), room.getLength()));
         schedulePoll();
+    }
+
+    /** Like {@link #recordChange}, for the rooms to which a heal can return {@code userId}. */
+    void recordChangeForFormerRooms(String userId) {
+        recordChange(
+                userId,
+                context.rooms().getRooms().stream()
+                        .filter(room ->
+                                room.getStateGraph().namesUser(userId) && DeferredLeaves.isReturnPossible(room, userId))
+                        .toList());
     }
 
     /** Performs the pending update of one member event, if there is one. After a failure it stays pending. */
@@ -104,6 +133,13 @@ final class ProfileUpdates {
         return context.gateway().prepareSend(roomId).thenRun(() -> {
             Integer roomLength = roomLengthsByMember.get(member);
             Room room = context.rooms().findRoom(roomId);
+            if (roomLength != null && room != null && DeferredLeaves.isReturnPossible(room, userId)) {
+                suspendedUpdatesByRoom
+                        .computeIfAbsent(roomId, _ -> new HashMap<>())
+                        .put(member, roomLength);
+                roomLengthsByMember.remove(member);
+                return;
+            }
             if (roomLength != null && room != null && !hasLaterMemberEvent(room, userId, roomLength)) {
                 memberUpdater.accept(room, userId);
             }

@@ -156,6 +156,7 @@ public final class Profiles {
         List<Room> joinedRooms = rooms.listJoinedRooms(userId);
         if (!profile.equals(getLocalProfile(userId))) {
             routes.admitBulkEvents(session, joinedRooms.size());
+            updates.recordChangeForFormerRooms(userId);
         }
         edits.recordEdits(List.of(field), userId);
         profiles.put(profile, userId);
