@@ -72,6 +72,7 @@ final class Replica {
     private final Scheduler scheduler;
     private final LockedLogs lockedLogs;
     private final PreviousLogs previousLogs;
+    private final WrittenRevisions writtenRevisions;
     private final Owner owner;
     private final RequestChannel channel;
     private final long ownLogId;
@@ -112,6 +113,7 @@ final class Replica {
         this.owner = owner;
         scheduler = context.scheduler();
         previousLogs = new PreviousLogs(context.store());
+        writtenRevisions = new WrittenRevisions(context.store());
         channel = new RequestChannel(scheduler, peer);
         ownLogId = context.store().getCipher().getLogId();
     }
@@ -238,7 +240,7 @@ final class Replica {
                         .anyMatch(reconciler -> !reconciler.isMerged() || reconciler.hasObsoleteRecords())
                 || listedRevisions.keySet().stream()
                         .anyMatch(logId -> !reconcilers.containsKey(logId)
-                                && (findCipher(logId) != null || lockedLogs.needsHeader(peer, logId)));
+                                && (findCipher(logId) != null || needsHeader(logId)));
     }
 
     /** Asks the peer again which logs it holds, so that its loss is noticed although the log is idle. */
@@ -273,6 +275,10 @@ final class Replica {
                 LogMessage.Request request = createRequest(connection);
                 if (request != null) {
                     wroteLast = request instanceof LogMessage.Write;
+                    if (request instanceof LogMessage.Write write
+                            && getReconciler(write.logId()).isMerged()) {
+                        writtenRevisions.recordWrite(peer, write);
+                    }
                     channel.sendRequest(connection, request);
                 }
             }
@@ -455,7 +461,7 @@ final class Replica {
     private LogMessage.@Nullable Request createLogRequest(long logId) {
         LogCipher cipher = findCipher(logId);
         if (cipher == null) {
-            if (lockedLogs.needsHeader(peer, logId)) {
+            if (needsHeader(logId)) {
                 return new LogMessage.Fetch(logId, List.of(RecordId.HEADER), channel.getBatchBytes());
             }
             return lockedLogs.awaitsRecoveryKey(logId) ? null : createDrop(logId);
@@ -520,13 +526,18 @@ final class Replica {
         return listedRevisions.keySet().stream().allMatch(logId -> {
             LogReconciler reconciler = reconcilers.get(logId);
             return findCipher(logId) == null
-                    ? !lockedLogs.needsHeader(peer, logId) && !lockedLogs.awaitsRecoveryKey(logId)
+                    ? !needsHeader(logId) && !lockedLogs.awaitsRecoveryKey(logId)
                     : reconciler != null && !reconciler.getMergedEndId().isBefore(endId);
         });
     }
 
     private static boolean hasSentAll(LogReconciler reconciler) {
         return reconciler.isWritable() && reconciler.isMerged() && !reconciler.hasUnsentRecords();
+    }
+
+    /** A previous key's log awaits the recovery key only if it may hold something that this disk lacks. */
+    private boolean needsHeader(long logId) {
+        return lockedLogs.needsHeader(peer, logId) && !writtenRevisions.isCovered(peer, logId, getListedRevision(logId));
     }
 
     private boolean isWritable(long logId) {

@@ -13,7 +13,6 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The operator of north follows the steps of docs/guide/backup.md. */
@@ -101,14 +100,32 @@ class RecoveryProcedureTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a moved data directory counts as incomplete until the old key's log is unlocked",
-            withExceptions = AssertionError.class)
     void movedServerWithANewKeyAcceptsRegistrations() throws Exception {
         moveServerAndReplaceKey();
         waitUntil(() -> getStatus().at("/recovery/uncompared_servers").isEmpty());
 
         assertThatCode(() -> federation.registerUser("north", "amina")).doesNotThrowAnyException();
+    }
+
+    @Test
+    void outdatedCopyWithANewKeyAwaitsTheRecoveryKey() throws Exception {
+        addReplica();
+        federation.stopServer("north");
+        Path data = directory.resolve("north/data");
+        Path copy = directory.resolve("copy");
+        DataDirectories.createPrivateDirectory(copy);
+        DataDirectories.copyFiles(data, copy);
+        federation.startServer("north");
+        createUser("amina", "first password");
+        waitUntil(() -> getStatus().at("/server_log/uncopied_records").isEmpty());
+        federation.stopServer("north");
+        Files.move(data, directory.resolve("lost"));
+        Files.move(copy, data);
+
+        startWithNewKey();
+
+        waitUntil(() -> !getStatus().at("/server_log/locked_generations").isEmpty());
+        assertThat(getStatus().at("/server_log/complete").asBoolean()).isFalse();
     }
 
     private void recreateUserAfterAWipe() throws IOException {

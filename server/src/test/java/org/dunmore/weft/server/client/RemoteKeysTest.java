@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -249,6 +250,21 @@ class RemoteKeysTest {
         assertThat(response.get("failures")).isEmpty();
         assertThat(response.get("device_keys").propertyNames()).containsExactly("@di:b.test");
         assertThat(amal.queryKeys("@ed:b.test").get("failures").propertyNames()).containsExactly("b.test");
+    }
+
+    /** matrix-sdk-crypto stops querying a server that is in {@code failures}, unless the response has one of its users. */
+    @Test
+    @ExpectedToFail(
+            value = "failures can name only a server, and without it the SDK delays each send for the unknown user",
+            withExceptions = AssertionError.class)
+    void unconfirmedUserBlocksNoKnownUserOfTheirServerInASplit() {
+        amal.queryKeys(bo.user.id);
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+
+        JsonNode response = amal.queryKeys("@ed:b.test");
+
+        assertThat(response.get("failures").has("b.test") && response.get("device_keys").isEmpty())
+                .isFalse();
     }
 
     @Test
