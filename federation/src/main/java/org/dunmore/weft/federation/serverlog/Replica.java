@@ -239,8 +239,8 @@ final class Replica {
                 || reconcilers.values().stream()
                         .anyMatch(reconciler -> !reconciler.isMerged() || reconciler.hasObsoleteRecords())
                 || listedRevisions.keySet().stream()
-                        .anyMatch(logId -> !reconcilers.containsKey(logId)
-                                && (findCipher(logId) != null || needsHeader(logId)));
+                        .anyMatch(logId ->
+                                !reconcilers.containsKey(logId) && (findCipher(logId) != null || needsHeader(logId)));
     }
 
     /** Asks the peer again which logs it holds, so that its loss is noticed although the log is idle. */
@@ -537,7 +537,8 @@ final class Replica {
 
     /** A previous key's log awaits the recovery key only if it may hold something that this disk lacks. */
     private boolean needsHeader(long logId) {
-        return lockedLogs.needsHeader(peer, logId) && !writtenRevisions.isCovered(peer, logId, getListedRevision(logId));
+        return lockedLogs.needsHeader(peer, logId)
+                && !writtenRevisions.isCovered(peer, logId, getListedRevision(logId));
     }
 
     private boolean isWritable(long logId) {

@@ -107,6 +107,11 @@ abstract class FederationFixture {
     }
 
     void startWithNewKey() throws Exception {
+        replaceKeyAndStart();
+        waitUntil(() -> runOn("north", "doctor").contains("weft key recover"));
+    }
+
+    void replaceKeyAndStart() throws Exception {
         LocalFederation.runCommand("key", "request", "north", "--output", directory.resolve("north/second"));
         LocalFederation.runCommand(
                 "federation",
@@ -119,7 +124,6 @@ abstract class FederationFixture {
         federation.editConfig("north", "\"server.crt\"", "\"second.crt\"");
         Files.delete(directory.resolve("north/server.key"));
         federation.startServer("north");
-        waitUntil(() -> runOn("north", "doctor").contains("weft key recover"));
     }
 
     String getToken() {

@@ -595,6 +595,8 @@ class MediaTest extends FederationFixture {
         runOn("north", "restore", backup);
         federation.startServer("north");
         assertThat(listFiles("north")).hasSize(1);
+        // There is no other server, whose lost events could cite the file.
+        runOn("north", "accept-data-loss");
 
         redactEvent(citeFile(alice, roomId, uri));
         waitUntil(() -> listFiles("north").isEmpty());

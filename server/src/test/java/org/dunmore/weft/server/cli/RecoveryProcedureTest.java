@@ -124,8 +124,8 @@ class RecoveryProcedureTest extends FederationFixture {
 
         startWithNewKey();
 
-        waitUntil(() -> !getStatus().at("/server_log/locked_generations").isEmpty());
         assertThat(getStatus().at("/server_log/complete").asBoolean()).isFalse();
+        assertThat(alice.get("/joined_rooms").toString()).contains(roomId);
     }
 
     private void recreateUserAfterAWipe() throws IOException {
@@ -144,7 +144,7 @@ class RecoveryProcedureTest extends FederationFixture {
         Path oldData = Files.move(data, directory.resolve("old"));
         DataDirectories.createPrivateDirectory(data);
         DataDirectories.copyFiles(oldData, data);
-        startWithNewKey();
+        replaceKeyAndStart();
     }
 
     private JsonClient addReplica() throws Exception {

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class RemoteKeysTest {
@@ -263,7 +263,8 @@ class RemoteKeysTest {
 
         JsonNode response = amal.queryKeys("@ed:b.test");
 
-        assertThat(response.get("failures").has("b.test") && response.get("device_keys").isEmpty())
+        assertThat(response.get("failures").has("b.test")
+                        && response.get("device_keys").isEmpty())
                 .isFalse();
     }
 
