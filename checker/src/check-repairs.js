@@ -4,6 +4,7 @@ import { appendToList } from "./collections.js";
 import { PROPERTIES_AFTER_REDACTION } from "./erasure.js";
 import { MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { formatId, getServerName } from "./identifiers.js";
+import { Lineages } from "./lineages.js";
 import { findIgnoredEvent } from "./moderation.js";
 import { hasBit } from "./persistent-array.js";
 import { findRepairedId } from "./repair-marker.js";
@@ -163,13 +164,13 @@ function findRepairViolation(room, revocations, keyEvents, repair) {
   if (revocation?.sender !== repair.sender || !repair.hasAncestor(revocation) || restrictions.length === 0) {
     return "names no earlier revocation of its sender";
   }
-  /** @param {StateEvent} event */
-  const isContested = (event) => revocations.listForStateEvent(event).some((other) => repair.hasAncestor(other));
+  const { frontierAfter } = /** @type {import("./room.js").RoomEvent} */ (room.eventsById.get(repair.id));
+  const lineages = new Lineages(room, frontierAfter, revocations);
   const pastEvents = keyEvents.filter((event) => repair.hasAncestor(event));
   for (const restriction of restrictions) {
     const { getValue, demotedUser } = restriction;
     if (getValue(repair) >= getValue(repair.replaced)) continue;
-    if (isContested(revocation)) return "acts for a sender with a concurrent revocation";
+    if (lineages.isContested(revocation)) return "acts for a sender with a concurrent revocation";
     const lapses = listLapses(room, revocations, createLookupBefore(room, repair), restriction);
     if (lapses.some((results) => results.length > 0 && !results.includes(false))) return "repeats a lapsed revocation";
     const lifts = listLifts(room, restriction, pastEvents).filter((lift) => getValue(lift) > getValue(repair));
@@ -339,7 +340,7 @@ function checkRevocation({ run, report, finalReplicas, possibleModeration }, roo
     const keyEvents = eventsByKey.get(revocation.keyIndex) ?? [];
     const lifts = listLifts(room, restriction, keyEvents).filter((lift) => getValue(lift) >= getValue(current));
     if (lifts.some((lift) => !isCanceledLift(room, revocations, keyEvents, lift, current))) continue;
-    if (revocations.listForStateEvent(revocation).length > 0) continue;
+    if (new Lineages(room, replica.frontier, revocations).isContested(revocation)) continue;
     if (
       keyEvents.filter((event) => findRepairedId(room, event) === revocation.id).length >= MAX_UNDELAYED_REPAIRS ||
       (restriction.demotedUser !== undefined && awaitsConfirmation(replica, revocation, current))

@@ -4,6 +4,7 @@ import { appendToList } from "./collections.js";
 import { computeErasureNoticeId } from "./decode-renderings.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { getServerName, parseEventId } from "./identifiers.js";
+import { Lineages } from "./lineages.js";
 import { checkRedaction } from "./register-check.js";
 import { findRepairedId } from "./repair-marker.js";
 import { hasRedactionEventLevel, hasRedactLevel, listPromotionChain, Revocations } from "./revocations.js";
@@ -97,13 +98,11 @@ export class PossibleModeration {
 
 /** Conditions 3 and 4 for the redactions of other users' events, in one replica's current state. */
 class RedactionRule {
-  /** By type and state key, newest first. @type {Map<string, StateEvent[]>} */
-  #lineages = new Map();
-
   /** @param {import("./replica.js").Replica} replica @param {PossibleModeration} possible */
   constructor(replica, possible) {
     this.replica = replica;
     this.possible = possible;
+    this.lineages = new Lineages(replica.room, replica.frontier, possible.revocations);
   }
 
   /** @param {RoomEvent} redaction @param {RoomEvent} target */
@@ -127,59 +126,15 @@ class RedactionRule {
     return (
       !this.possible.revocations
         .listForRedaction(redaction)
-        .some((event) => this.#isEffective(event, redaction.sender)) &&
+        .some((event) => this.lineages.isEffective(event, redaction.sender)) &&
       !listSealKeys(redaction.sender).some((stateKey) => this.#wasVoid(redaction, stateKey)) &&
       (haveSameServer(redaction, target) || (this.#keptPower(redaction) && !this.#hasCanceledPromotion(redaction)))
     );
   }
 
-  /** @param {string} type @param {string} stateKey */
-  #getLineage(type, stateKey) {
-    let lineage = this.#lineages.get(`${type} ${stateKey}`);
-    if (!lineage) {
-      this.#lineages.set(`${type} ${stateKey}`, (lineage = []));
-      const { room, frontier } = this.replica;
-      for (let event = room.stateGraph.getStateEvent(frontier, type, stateKey); event; event = event.replaced) {
-        lineage.push(event);
-      }
-    }
-    return lineage;
-  }
-
-  /** @param {StateEvent} revocation @param {string} userId */
-  #keepsRight(revocation, userId) {
-    if (revocation.sender === userId) return true;
-    const lacksRevocation = (/** @type {StateEvent} */ event) => !event.hasAncestor(revocation);
-    if (this.#getLineage(MEMBER, revocation.sender).find(lacksRevocation)?.content.membership !== "join") return false;
-    const levels = this.#getLineage(POWER_LEVELS, "").find(lacksRevocation)?.content;
-    const [senderLevel, targetLevel] = [revocation.sender, userId].map(
-      (id) => this.replica.room.stateGraph.rules?.getUserLevel(levels, id) ?? 0,
-    );
-    const requiredLevel =
-      revocation.type === MEMBER
-        ? levels?.[revocation.content.membership === "ban" ? "ban" : "kick"]
-        : (levels?.events?.[POWER_LEVELS] ?? levels?.state_default);
-    return senderLevel >= (requiredLevel ?? 50) && senderLevel > targetLevel;
-  }
-
-  /** @param {StateEvent} revocation @param {string} userId */
-  #isEffective(revocation, userId) {
-    const isInLineage = (/** @type {StateEvent} */ event) =>
-      this.#getLineage(event.type, event.stateKey).includes(event);
-    const isAuthorized = (/** @type {StateEvent} */ event, /** @type {string} */ targetId) =>
-      includesEvent(this.replica.frontier, event) && this.#keepsRight(event, targetId);
-    return (
-      isInLineage(revocation) ||
-      (isAuthorized(revocation, userId) &&
-        !this.possible.revocations
-          .listForStateEvent(revocation)
-          .some((other) => isInLineage(other) || isAuthorized(other, revocation.sender)))
-    );
-  }
-
   /** @param {RoomEvent} redaction @param {string} stateKey */
   #wasVoid(redaction, stateKey) {
-    for (const seal of this.#getLineage(SEAL, stateKey)) {
+    for (const seal of this.lineages.getLineage(SEAL, stateKey)) {
       if (this.possible.sealedEvents.get(seal)?.includes(redaction)) return true;
       if (includesEvent(redaction.frontierAfter, seal)) break;
     }
@@ -190,9 +145,9 @@ class RedactionRule {
   #keptPower(redaction) {
     const { room, sender } = redaction;
     const lacksRedaction = (/** @type {StateEvent} */ event) => !this.possible.revocations.isInPast(redaction, event);
-    const levels = this.#getLineage(POWER_LEVELS, "").find(lacksRedaction)?.content;
+    const levels = this.lineages.getLineage(POWER_LEVELS, "").find(lacksRedaction)?.content;
     return (
-      (this.#getLineage(MEMBER, sender).find(lacksRedaction)?.content.membership === "join" ||
+      (this.lineages.getLineage(MEMBER, sender).find(lacksRedaction)?.content.membership === "join" ||
         this.#hasSupersededRepair(redaction, MEMBER)) &&
       ((hasRedactLevel(room, levels, sender) && hasRedactionEventLevel(room, levels, sender)) ||
         this.#hasSupersededRepair(redaction, POWER_LEVELS))
@@ -201,14 +156,17 @@ class RedactionRule {
 
   /** Condition 4.4 fails. @param {RoomEvent} redaction */
   #hasCanceledPromotion({ room, sender, frontierAfter }) {
-    const repairs = this.#getLineage(POWER_LEVELS, "").filter((event) => findRepairedId(room, event) !== undefined);
+    const repairs = this.lineages
+      .getLineage(POWER_LEVELS, "")
+      .filter((event) => findRepairedId(room, event) !== undefined);
     if (repairs.length === 0) return false;
     const levelsEvent = room.stateGraph.getStateEvent(frontierAfter, POWER_LEVELS, "");
     return listPromotionChain(room, levelsEvent, sender, levelsEvent?.content.redact ?? 50).some((promotion) =>
       this.possible.revocations
         .listForStateEvent(promotion)
         .filter(
-          (revocation) => !includesEvent(frontierAfter, revocation) && this.#isEffective(revocation, promotion.sender),
+          (revocation) =>
+            !includesEvent(frontierAfter, revocation) && this.lineages.isEffective(revocation, promotion.sender),
         )
         .some((revocation) =>
           repairs.some(
@@ -222,11 +180,13 @@ class RedactionRule {
   #hasSupersededRepair(redaction, type) {
     const { revocations } = this.possible;
     return revocations.listSupersededRepairs(redaction).some((repair) => {
-      if (repair.type !== type || !this.#getLineage(type, repair.stateKey).includes(repair)) return false;
+      if (repair.type !== type || !this.lineages.getLineage(type, repair.stateKey).includes(repair)) return false;
       let lift = redaction.room.stateGraph.getStateEvent(redaction.frontierAfter, type, repair.stateKey);
       for (; lift && !repair.hasAncestor(lift); lift = lift.replaced) {
         const { sender } = lift;
-        const isCanceled = revocations.listForStateEvent(lift).some((event) => this.#isEffective(event, sender));
+        const isCanceled = revocations
+          .listForStateEvent(lift)
+          .some((event) => this.lineages.isEffective(event, sender));
         if (isCanceled && sender !== redaction.sender) return false;
       }
       return true;
@@ -235,17 +195,25 @@ class RedactionRule {
 }
 
 /**
- * With registers, the valid seals that no valid event with the same key follows. Each is in force, also if it loses its register.
+ * The valid seals that no valid event with the same key follows. Each is in force, also if it loses its key to a seal.
  * @param {import("./replica.js").Replica} replica @param {PossibleModeration} possible
  */
 function listSealHeads({ room, frontier, stateEvents }, possible) {
-  const { registers } = room.stateGraph;
-  if (!registers || !stateEvents.some((event) => possible.sealedEvents.has(event))) return [];
-  const { table, getStatus } = registers.getFinalSnapshot(frontier);
-  const seals = table.operationsByOrdinal
-    .flat()
-    .filter((operation) => operation.kind === "seal" && getStatus(operation) === "valid")
-    .map(({ event }) => event);
+  const sealedKeys = new Set(
+    stateEvents.filter((event) => possible.sealedEvents.has(event)).map((seal) => seal.stateKey),
+  );
+  if (sealedKeys.size === 0) return [];
+  const { registers, table } = room.stateGraph;
+  const snapshot = registers?.getFinalSnapshot(frontier);
+  const lineages = new Lineages(room, frontier, possible.revocations);
+  const seals = table.events
+    .slice(1)
+    .filter((event) => event.type === SEAL && sealedKeys.has(event.stateKey))
+    .filter((seal) =>
+      snapshot
+        ? snapshot.getStatus(snapshot.table.operationsByOrdinal[seal.ordinal][0]) === "valid"
+        : lineages.isValidSeal(seal),
+    );
   const getFrontier = (/** @type {StateEvent} */ seal) =>
     /** @type {RoomEvent} */ (room.eventsById.get(seal.id)).frontierAfter;
   return seals.filter(

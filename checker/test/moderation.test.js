@@ -198,10 +198,14 @@ test("honest_seal: a server seals an honest user by itself", async () => {
   await assertFailedChecks(record, ["honest_seal"]);
 });
 
-test("with registers, each of two concurrent seals voids what is outside its own past", async () => {
-  for (const deeperSender of [CREATOR, MEMBER]) {
+test("in every version, each of two concurrent seals voids what is outside its own past", async () => {
+  const versions = ["12", "org.dunmore.weft.1", "org.dunmore.weft.2", "org.dunmore.weft.3"];
+  for (const [version, deeperSender] of versions.flatMap((version) => [
+    [version, CREATOR],
+    [version, MEMBER],
+  ])) {
     const builder = new RoomBuilder(3);
-    const setup = builder.addSetup(CREATOR, { [MEMBER]: 50 }, [MEMBER, ATTACKER], "org.dunmore.weft.2");
+    const setup = builder.addSetup(CREATOR, { [MEMBER]: 50 }, [MEMBER, ATTACKER], version);
     const message = builder.addMessage(ATTACKER, "in the past of one seal");
     builder.addState(deeperSender, "m.room.topic", "", {}, { cites: [setup.at(-1)] });
     builder.addState(CREATOR, SEAL, `user:${ATTACKER}`, { sealed: true }, { cites: [setup.at(-1)] });
