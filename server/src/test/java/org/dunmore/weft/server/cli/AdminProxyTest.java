@@ -93,13 +93,14 @@ class AdminProxyTest extends FederationFixture {
         return runThroughProxy("/checkpoints", handler, "backup", directory.resolve("first"));
     }
 
-    /** Requests for other paths than {@code path} get an empty object. */
+    /** Requests for other paths than {@code path} get the server's status. */
     private String runThroughProxy(String path, Callable<JsonNode> handler, Object... arguments) throws IOException {
+        JsonNode status = federation.createAdminClient("north").get("/status");
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.createContext("/", exchange -> {
             try (exchange) {
                 byte[] body = Json.MAPPER.writeValueAsBytes(
-                        exchange.getRequestURI().getPath().endsWith(path) ? handler.call() : Map.of());
+                        exchange.getRequestURI().getPath().endsWith(path) ? handler.call() : status);
                 exchange.sendResponseHeaders(200, body.length);
                 exchange.getResponseBody().write(body);
             } catch (Exception e) {
