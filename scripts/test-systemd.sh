@@ -54,6 +54,8 @@ test_service() {
     grep 'sudo -u weft' error
   done
   run_as_weft weft restore backup
+  mv /var/lib/weft/data /srv/weft-data
+  run_as_weft ln -s /srv/weft-data data
   systemctl start weft
   run_as_weft weft user list | grep logistics
 }

@@ -50,7 +50,7 @@ test("the client and the status page show a split from a NAT peer, with a start 
   cluster.runCommand("kill", "0");
   cluster.runCommand("start", "0");
   const statusPage = await openStatusPage(pages.browser, server.admin_url, server.admin_token);
-  await statusPage.getByText(/Cut off from all other servers for \d+ s, since/).waitFor();
+  await statusPage.getByText(/Cut off from all other servers for at least \d+ s, detected/).waitFor();
   assert.equal((await readPeer(server)).unreachable_since, outageStart);
   assert.equal(await statusPage.locator(".good").count(), 0);
   await saveScreenshot(statusPage, "status");

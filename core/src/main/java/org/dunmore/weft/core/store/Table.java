@@ -88,7 +88,7 @@ public enum Table {
     INVITE_REPORTS(0xC3, Kind.PRIMARY, Restore.MERGE, RoomDeletion.KEEP),
     OWN_DECLINES(0xC4, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     DECLINE_EVENTS(0xC5, Kind.DERIVED, Restore.BACKUP, RoomDeletion.SCAN),
-    BUNDLE_ROOMS(0xC6, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
+    BUNDLE_ROOMS(0xC6, Kind.PRIMARY, Restore.MERGE, RoomDeletion.KEEP),
     DELETED_ROOMS(0xC7, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
 
     // Erasure: 0xB8-0xBF
@@ -178,7 +178,7 @@ public enum Table {
     MERGED_LEVELS(0xCA, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     LEVEL_WRITES(0xCB, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     NOTICE_ROOMS(0xCC, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
-    REPORTED_CHANGES(0xCD, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
+    REPORTED_CHANGES(0xCD, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     MOVED_ADDRESSES(0xCE, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     UNREPORTED_MERGES(0xCF, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
 
@@ -230,7 +230,7 @@ public enum Table {
     CROSS_SIGNING_KEYS(0xE1, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     SIGNED_MASTER_KEYS(0xE2, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ONE_TIME_KEYS(0xE3, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
-    KEY_CHANGES(0xD2, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
+    KEY_CHANGES(0xD2, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     PUSHERS(0xD3, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     PENDING_PUSHES(0xD4, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
     PUSHED_INVITES(0xD5, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
@@ -242,7 +242,7 @@ public enum Table {
     DEVICE_INBOX_OVERFLOW(0xE9, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     TO_DEVICE_TRANSACTIONS(0xEA, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     DEFERRED_WILDCARDS(0xB3, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
-    DEVICE_RECORDS(0xEB, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
+    DEVICE_RECORDS(0xEB, Kind.SALVAGED, Restore.MERGE, RoomDeletion.KEEP),
     MAILBOX_PAYLOADS(0xEC, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     MAILBOX_PAYLOAD_OVERFLOW(0xED, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     MAILBOX_POSITIONS(0xEE, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),

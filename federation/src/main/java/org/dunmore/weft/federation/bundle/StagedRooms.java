@@ -14,6 +14,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.invite.InviteBundles;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The packs that bundles brought for invited users. They stay encrypted and outside the rooms until a user accepts, and are
  * deleted when the invites end.
  */
-final class StagedRooms {
+public final class StagedRooms {
     /** The key ends with a room and a writer, and the value is a {@link StagedRoom}. */
     private static final int ROOM_ROW = 0;
 
@@ -85,15 +86,36 @@ final class StagedRooms {
         this.invites = invites;
         sweepAlarm = new Alarm(context.scheduler(), this::deleteUnneededRooms);
         // The packs between those of the stored rooms are from interrupted imports.
-        for (int number : listRooms(Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream()
+        for (int number : listRooms(context.store(), Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream()
                 .mapToInt(StagedRoom::number)
                 .sorted()
                 .toArray()) {
-            deletePacks(lastNumber + 1, number);
+            deletePacks(context.store(), lastNumber + 1, number);
             lastNumber = number;
         }
-        deletePacks(lastNumber + 1, Integer.MAX_VALUE);
+        deletePacks(context.store(), lastNumber + 1, Integer.MAX_VALUE);
         scheduleSweep();
+    }
+
+    /** Copies to {@code target} each room of {@code source} of which it has fewer events. The next start deletes the replaced packs. */
+    public static void mergeRooms(KeyValueStore source, KeyValueStore target) {
+        int number = listRooms(target, Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream()
+                .mapToInt(StagedRoom::number)
+                .max()
+                .orElse(0);
+        deletePacks(target, number + 1, Integer.MAX_VALUE);
+        for (StagedRoom room : listRooms(source, Table.BUNDLE_ROOMS.createKey(ROOM_ROW))) {
+            byte[] known = target.get(room.createKey());
+            if (known == null || StagedRoom.decode(known).countEvents() < room.countEvents()) {
+                StagedRoom copy = new StagedRoom(++number, room.writerName, room.cipherHeader, room.heads);
+                source.scanPrefix(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number), (key, pack) -> {
+                    target.put(Table.BUNDLE_ROOMS.createKey(PACK_ROW, copy.number, Table.getKeyPart(key, 2)), pack);
+                    target.commitWritesIfLarge();
+                    return true;
+                });
+                target.put(copy.createKey(), copy.encode());
+            }
+        }
     }
 
     void scheduleSweep() {
@@ -118,7 +140,7 @@ final class StagedRooms {
     }
 
     private void importNextWriter(RoomId roomId) {
-        List<StagedRoom> rooms = listRooms(startRoomKey(roomId).toByteArray());
+        List<StagedRoom> rooms = listRooms(context.store(), startRoomKey(roomId).toByteArray());
         if (rooms.isEmpty()) {
             requireNonNull(runningImports.remove(roomId)).complete(null);
         } else {
@@ -128,7 +150,7 @@ final class StagedRooms {
 
     private void deleteUnneededRooms() {
         Map<String, Set<RoomId>> roomIdsByWriter = new HashMap<>();
-        listRooms(Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream()
+        listRooms(context.store(), Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream()
                 .filter(room -> !roomIdsByWriter
                         .computeIfAbsent(room.writerName, invites::listInvitedRoomIds)
                         .contains(room.heads.roomId()))
@@ -139,21 +161,20 @@ final class StagedRooms {
         if (Arrays.equals(context.store().get(room.createKey()), room.encode())) {
             context.store().delete(room.createKey());
         }
-        deletePacks(room.number, room.number + 1);
+        deletePacks(context.store(), room.number, room.number + 1);
     }
 
-    private void deletePacks(int startNumber, int endNumber) {
-        context.store()
-                .listKeys(
+    private static void deletePacks(KeyValueStore store, int startNumber, int endNumber) {
+        store.listKeys(
                         Table.BUNDLE_ROOMS.createKey(PACK_ROW, startNumber),
                         Table.BUNDLE_ROOMS.createKey(PACK_ROW, endNumber),
                         Integer.MAX_VALUE)
-                .forEach(context.store()::delete);
+                .forEach(store::delete);
     }
 
-    private List<StagedRoom> listRooms(byte[] prefix) {
+    private static List<StagedRoom> listRooms(KeyValueStore store, byte[] prefix) {
         List<StagedRoom> rooms = new ArrayList<>();
-        context.store().scanPrefix(prefix, (_, value) -> rooms.add(StagedRoom.decode(value)));
+        store.scanPrefix(prefix, (_, value) -> rooms.add(StagedRoom.decode(value)));
         return rooms;
     }
 

@@ -250,6 +250,10 @@ public final class Mailbox implements MailboxGateway {
     private void handleRecord(DeviceRecord record) {
         if (record.getOrigin().equals(context.getServerName())) {
             publisher.handleOwnRecord(record);
+            // Meanwhile the record supplements this disk's rows in the answers to local users.
+            if (record.isOfUser() && context.serverLog().mayLackRows()) {
+                context.getHandler().handleRecordChange(record.getOwner());
+            }
         } else if (record.isOfUser()) {
             context.getHandler().handleRecordChange(record.getOwner());
             // An invitee's server knows only its inviter's, and gossip reaches no metered server.

@@ -24,7 +24,7 @@ import org.dunmore.weft.federation.wire.MailboxMessage.RecordVersion;
 import org.jspecify.annotations.Nullable;
 
 /** The newest known {@link DeviceRecord} of each subject in the federation, and the digests of ranges of their IDs. */
-final class RecordStore {
+public final class RecordStore {
     static final int MAX_BYTES_PER_ORIGIN = 16 << 20;
 
     /** The rate of an origin's changes, after a burst of its quota. Every server repeats each of them. */
@@ -65,6 +65,27 @@ final class RecordStore {
                     reader.readTrustedString(),
                     reader.readVarint(),
                     reader.getRemaining() == 0 || reader.readBoolean());
+            return true;
+        });
+    }
+
+    /** Copies to {@code target} each record of {@code source} with a higher version, and the freshness that belongs to it. */
+    public static void mergeRecords(KeyValueStore source, KeyValueStore target) {
+        // The index of a damaged source may name other versions than its records have.
+        source.scanPrefix(Table.DEVICE_RECORDS.createKey(RECORD_ROW), (_, value) -> {
+            DeviceRecord record = DeviceRecord.parseRecord(value);
+            long recordId = DeviceRecord.computeId(record.subject());
+            byte[] indexRow = target.get(createKey(INDEX_ROW, recordId));
+            if (indexRow == null || new ByteReader(indexRow).readVarlong() < record.version()) {
+                writeRows(target, recordId, record);
+                target.delete(createKey(FRESHNESS_ROW, recordId));
+            }
+            return true;
+        });
+        source.scanPrefix(Table.DEVICE_RECORDS.createKey(FRESHNESS_ROW), (key, value) -> {
+            if (target.get(key) == null) {
+                target.put(key, value);
+            }
             return true;
         });
     }
@@ -171,6 +192,11 @@ final class RecordStore {
                 record.getOrigin(),
                 countBytes(record) - countBytes(findRecord(recordId)),
                 record.isListed());
+        writeRows(store, recordId, record);
+        listener.accept(record);
+    }
+
+    private static void writeRows(KeyValueStore store, long recordId, DeviceRecord record) {
         store.put(createKey(RECORD_ROW, recordId), record.signedBytes());
         store.put(
                 createKey(INDEX_ROW, recordId),
@@ -180,7 +206,6 @@ final class RecordStore {
                         .writeVarint(countBytes(record))
                         .writeBoolean(record.isListed())
                         .toByteArray());
-        listener.accept(record);
     }
 
     /** Returns 0 for a range without records. */

@@ -43,9 +43,9 @@ final class Html {
                 .replace("Z", " UTC");
     }
 
-    /** Returns a text such as "for 3 h 12 min, since 2027-01-08 03:00:00 UTC". */
+    /** Returns a text such as "for at least 3 h 12 min, detected 2027-01-08 03:00:00 UTC". */
     static String formatPeriod(long startMillis, long nowMillis) {
-        return "for " + formatDuration(Duration.ofMillis(Math.max(0, nowMillis - startMillis))) + ", since "
+        return "for at least " + formatDuration(Duration.ofMillis(Math.max(0, nowMillis - startMillis))) + ", detected "
                 + formatTime(startMillis);
     }
 

@@ -100,6 +100,7 @@ final class DoctorCommand implements Callable<Integer> {
             checkDamage(status);
             checkClock(status.clockOffsetMs());
             checkPeers(status, config.federation().seeds());
+            checkRecovery(status.recovery());
             checkServerLog(status.serverLog());
         } catch (ConfigException e) {
             printFinding(Level.ERROR, "server", String.valueOf(e.getMessage()));
@@ -336,6 +337,25 @@ final class DoctorCommand implements Callable<Integer> {
         status.throttles()
                 .forEach(row ->
                         printFinding(Level.WARNING, "peers", row.serverName() + " is throttled: " + row.evidence()));
+    }
+
+    /** A running server of an earlier release may omit {@code recovery} or its servers. */
+    private void checkRecovery(ServerStatus.@Nullable RecoveryRow recovery) {
+        if (recovery == null || !recovery.recovering()) {
+            return;
+        }
+        List<String> names = Objects.requireNonNullElse(recovery.uncomparedServers(), List.of());
+        printFinding(
+                Level.WARNING,
+                "recovery",
+                "after a data loss, " + recovery.uncomparedRooms() + " rooms are uncompared and "
+                        + recovery.incompleteRooms() + " lack events, so some requests get status 503"
+                        + (names.isEmpty()
+                                ? ""
+                                : "; the server waits for " + names.size() + " of its peers, including "
+                                        + names.stream().limit(MAX_LISTED_NAMES).toList()
+                                        + ". Restore contact, revoke the key of a server that is gone,"
+                                        + " or run \"weft accept-data-loss\""));
     }
 
     /** A running server of data format 6 or earlier reports no {@code log}. */

@@ -5,7 +5,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.CertificateRequest;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -63,9 +62,10 @@ final class FederationCommand {
 
     @Command(name = "list", description = "Lists the signed certificates.")
     void listCertificates() throws IOException {
-        new RootDirectory(directory)
-                .listCertificates()
-                .forEach(issued -> getOut().println(describeCertificate(issued)));
+        RootDirectory root = new RootDirectory(directory);
+        root.listCertificates()
+                .forEach(issued ->
+                        getOut().println(describeCertificate(issued) + (root.isRevoked(issued) ? ", revoked" : "")));
     }
 
     @Command(name = "revoke", description = "Writes a revocation of one key, for \"weft key announce-revocation\".")
@@ -80,9 +80,8 @@ final class FederationCommand {
                 .findAny()
                 .orElseThrow(() -> new ConfigException("no certificate has name " + serverName + " and generation "
                         + generation + "; see \"weft federation list\""));
-        ByteWriter revocation = new ByteWriter();
-        root.getAuthority().revokeKey(certificate.key()).write(revocation);
-        TextFiles.createPublic(outputFile, PemFiles.encode(REVOCATION_LABEL, revocation.toByteArray()));
+        TextFiles.requireAbsent(outputFile);
+        TextFiles.createPublic(outputFile, root.revokeKey(certificate));
         getOut().println("Wrote the revocation of " + describeCertificate(certificate) + " to " + outputFile);
     }
 

@@ -15,7 +15,9 @@ import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.archive.HostedChunks;
+import org.dunmore.weft.federation.bundle.StagedRooms;
 import org.dunmore.weft.federation.invite.ReportTable;
+import org.dunmore.weft.federation.mailbox.RecordStore;
 import org.dunmore.weft.federation.media.ErasedFiles;
 import org.dunmore.weft.federation.recovery.LostDirectory;
 import org.dunmore.weft.federation.serverlog.HostedLogMerge;
@@ -112,6 +114,8 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         switch (table) {
             case DESCRIPTORS -> copyDescriptors(source, target, continues);
             case INVITE_REPORTS -> ReportTable.mergeReports(source, target);
+            case DEVICE_RECORDS -> RecordStore.mergeRecords(source, target);
+            case BUNDLE_ROOMS -> StagedRooms.mergeRooms(source, target);
             case MEDIA_UPLOADS -> MediaDirectory.copyUploadEntries(source, target, mediaConfig);
             case HOSTED_CHUNKS -> new HostedChunks(source).copyMissingChunks(restored::applyWrites);
             case HOSTED_LOGS ->

@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.CertificateRequest;
 import org.dunmore.weft.core.crypto.ServerCertificate;
@@ -25,6 +26,7 @@ final class RootDirectory {
 
     private static final String KEY_FILE_NAME = "root.key";
     private static final String REGISTER_NAME = "issued";
+    private static final String REVOCATION_SUFFIX = ".revocation";
 
     private final Path directory;
     private final CertificateAuthority authority;
@@ -68,6 +70,26 @@ final class RootDirectory {
                 .toList();
     }
 
+    /** Returns the revocation of {@code certificate} in PEM, and keeps a copy in the register. */
+    String revokeKey(ServerCertificate certificate) {
+        ByteWriter revocation = new ByteWriter();
+        authority.revokeKey(certificate.key()).write(revocation);
+        String text = PemFiles.encode(FederationCommand.REVOCATION_LABEL, revocation.toByteArray());
+        if (!isRevoked(certificate)) {
+            TextFiles.createPublic(getRegisterFile(certificate.key(), REVOCATION_SUFFIX), text);
+        }
+        return text;
+    }
+
+    /** Release 0.4.0 or earlier kept no record of its revocations. */
+    boolean isRevoked(ServerCertificate certificate) {
+        return Files.exists(getRegisterFile(certificate.key(), REVOCATION_SUFFIX));
+    }
+
+    private Path getRegisterFile(ServerKey key, String suffix) {
+        return directory.resolve(REGISTER_NAME).resolve(HexFormat.of().formatHex(key.toBytes()) + suffix);
+    }
+
     /** Registers a certificate before it returns it. A repeated request gets the same certificate. */
     ServerCertificate issueCertificate(CertificateRequest request, boolean replacing) throws IOException {
         try (FileChannel lockFile = FileChannel.open(
@@ -95,8 +117,7 @@ final class RootDirectory {
             }
             ServerCertificate certificate =
                     authority.issueCertificate(request.name(), request.key(), lastGeneration + 1);
-            String fileName = HexFormat.of().formatHex(request.key().toBytes()) + ".crt";
-            PemFiles.writeCertificate(directory.resolve(REGISTER_NAME).resolve(fileName), certificate.encoded());
+            PemFiles.writeCertificate(getRegisterFile(request.key(), ".crt"), certificate.encoded());
             return certificate;
         }
     }

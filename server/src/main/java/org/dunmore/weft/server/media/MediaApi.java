@@ -129,7 +129,7 @@ public final class MediaApi implements AutoCloseable {
         router.addStreamingRoute(LEGACY_PREFIX + "/upload", request -> {
             Session session = routes.authenticateRequest(request);
             routes.admitWrite(session);
-            return uploads.openUpload(request, session);
+            return uploads.openUpload(request, session, () -> routes.authenticateRequest(request));
         });
         for (String prefix : List.of(PREFIX, LEGACY_PREFIX)) {
             router.addRoute("GET", prefix + "/config", request -> {

@@ -55,8 +55,8 @@ final class Uploads {
         return recentUploadIds.contains(id);
     }
 
-    /** Throws {@link MatrixException} if the head of {@code request} already exceeds a limit. */
-    BodySink openUpload(Request request, Session session) {
+    /** Throws {@link MatrixException} if the head of {@code request} already exceeds a limit. {@code loginCheck} runs after the last byte. */
+    BodySink openUpload(Request request, Session session, Runnable loginCheck) {
         String userId = session.userId();
         if (uploadCountsByUser.getOrDefault(userId, 0) >= MAX_CONCURRENT_UPLOADS_PER_USER) {
             throw MatrixException.createLimitExceededError(
@@ -64,6 +64,7 @@ final class Uploads {
         }
         Upload upload = new Upload(
                 userId,
+                loginCheck,
                 JsonFields.requireMaxBytes(
                         "Content-Type",
                         requireNonNullElse(request.findHeader("content-type"), ""),
@@ -79,6 +80,7 @@ final class Uploads {
 
     private final class Upload implements BodySink {
         private final String userId;
+        private final Runnable loginCheck;
         private final String contentType;
         private final String fileName;
         private final Path path = directory.getIncomingFile(++lastUploadNumber);
@@ -89,8 +91,9 @@ final class Uploads {
         /** Belongs to the worker's thread. */
         private boolean lacksSpace;
 
-        Upload(String userId, String contentType, String fileName) {
+        Upload(String userId, Runnable loginCheck, String contentType, String fileName) {
             this.userId = userId;
+            this.loginCheck = loginCheck;
             this.contentType = contentType;
             this.fileName = fileName;
         }
@@ -111,6 +114,12 @@ final class Uploads {
 
         @Override
         public CompletableFuture<Response> finishBody() {
+            try {
+                loginCheck.run();
+            } catch (MatrixException e) {
+                abortBody();
+                throw e;
+            }
             ended = true;
             return worker.submitTask(this::completeFile)
                     .whenComplete((_, _) -> releaseResources())

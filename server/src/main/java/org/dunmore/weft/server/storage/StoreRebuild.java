@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.mailbox.RecordStore;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.serverlog.HostedLogMerge;
@@ -84,6 +85,7 @@ final class StoreRebuild {
             }
         }
         HostedLogMerge.mergeLogs(source, target, HostedLogMerge.Source.OTHER_LINEAGE);
+        RecordStore.mergeRecords(source, target);
         target.commitWrites();
     }
 

@@ -69,6 +69,11 @@ class KeyCommandsTest extends FederationFixture {
         assertThat(runOn("north", "doctor")).contains("connected to 1 of 1", "agrees with the other servers");
         Path revocation = directory.resolve("south.revocation");
         runAsRoot("revoke", "south", "--generation", 1, "--output", revocation);
+        assertThat(runAsRoot("list").lines())
+                .filteredOn(line -> line.endsWith(", revoked"))
+                .singleElement()
+                .asString()
+                .startsWith("south, generation 1");
         runOn("north", "key", "announce-revocation", revocation);
         waitUntil(() -> runOn("north", "doctor").contains("no connection"));
         TrainingRun.sendMessages(alice, roomId, 1);

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
@@ -8,10 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.dunmore.weft.server.config.ConfigException;
+import java.util.function.Supplier;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
+import org.dunmore.weft.server.storage.FileFault;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -39,29 +41,28 @@ class OutdatedDiskTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the migration waits for the comparison of the old room, but the upgrade does not",
-            withExceptions = AssertionError.class)
-    void upgradeAfterARestoreInASplitIsRefusedOrCopiesTheState() {
+    void upgradeAfterARestoreInASplitIsRefusedUntilItCanCopyTheState() throws Exception {
         runOn("north", "backup", directory.resolve("backup"));
         restoreInSplit();
+        Supplier<JsonNode> upgrade =
+                () -> alice.post("/rooms/" + roomId + "/upgrade", Map.of("new_version", "org.dunmore.weft.2"));
 
-        JsonNode response;
-        try {
-            response = alice.post("/rooms/" + roomId + "/upgrade", Map.of("new_version", "org.dunmore.weft.2"));
-        } catch (ConfigException _) {
-            return;
-        }
+        assertThatThrownBy(upgrade::get).hasMessageContaining("compared with another member");
+        assertThatThrownBy(() -> runOn("north", "room", "upgrade", roomId, "--force"))
+                .hasMessageContaining("compared with another member");
+        assertThat(alice.get("/rooms/" + roomId + "/messages?dir=b").findValuesAsString("type"))
+                .doesNotContain("m.room.tombstone");
+        assertThat(runOn("north", "doctor")).containsPattern("recovery .*1 rooms are uncompared.*south");
 
-        assertThat(alice.get("/rooms/" + response.path("replacement_room").asString() + "/messages?dir=b&limit=50")
+        federation.startServer("south");
+        waitUntil(() -> upgrade.get().has("replacement_room"));
+
+        assertThat(alice.get("/rooms/" + upgrade.get().path("replacement_room").asString() + "/messages?dir=b&limit=50")
                         .findValuesAsString("type"))
                 .contains("m.room.name");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the backup's device record overrides the rows that the restore has kept",
-            withExceptions = AssertionError.class)
     void restoreInASplitServesNoReplacedKeyOfALocalDevice() throws Exception {
         replaceKeyAfterBackup("north", bob);
 
@@ -70,10 +71,22 @@ class OutdatedDiskTest extends FederationFixture {
         assertThat(queryKey(alice, "north")).isEqualTo(NEW_KEY);
     }
 
+    /** A server that has started in a split publishes only a patch, so its record has the replaced key. */
     @Test
-    @ExpectedToFail(
-            value = "a restore discards the device records of the replaced data",
-            withExceptions = AssertionError.class)
+    void restoreInASplitServesNoKeyThatWasReplacedInThatSplit() throws Exception {
+        uploadKey("north", OLD_KEY, bob);
+        runOn("north", "backup", directory.resolve("backup"));
+        federation.stopServer("south");
+        federation.stopServer("north");
+        federation.startServer("north");
+        uploadKey("north", NEW_KEY, alice);
+
+        restoreNorth();
+
+        assertThat(queryKey(alice, "north")).isEqualTo(NEW_KEY);
+    }
+
+    @Test
     void restoreInASplitServesNoReplacedKeyOfARemoteDevice() throws Exception {
         createUser("south");
         replaceKeyAfterBackup("south", alice);
@@ -84,9 +97,21 @@ class OutdatedDiskTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a message for an unknown device is dropped before any replica has been compared",
-            withExceptions = AssertionError.class)
+    void rebuildInASplitKeepsTheKeyOfARemoteDevice() throws Exception {
+        createUser("south");
+        uploadKey("south", NEW_KEY, alice);
+        federation.stopServer("south");
+        federation.stopServer("north");
+
+        FileFault.deleteMirror(directory.resolve("north/data"));
+        Files.delete(directory.resolve("north/data/CURRENT"));
+        federation.startServer("north");
+
+        waitUntil(() -> !alice.get("/account/whoami").isEmpty());
+        assertThat(queryKey(alice, "south")).isEqualTo(NEW_KEY);
+    }
+
+    @Test
     void undetectedRollbackDropsNoMessageForALaterDevice() throws Exception {
         Path data = directory.resolve("north/data");
         federation.stopServer("north");
@@ -100,21 +125,109 @@ class OutdatedDiskTest extends FederationFixture {
         Files.move(earlierData, data);
         federation.startServer("north");
 
-        alice.sendRequest(
-                "PUT",
-                "/sendToDevice/org.example.key/1",
-                Map.of("messages", Map.of("@amina:north", Map.of("PHONE", Map.of()))));
+        for (String deviceId : List.of("PHONE", "*")) {
+            alice.sendRequest(
+                    "PUT",
+                    "/sendToDevice/org.example.key/" + deviceId,
+                    Map.of("messages", Map.of("@amina:north", Map.of(deviceId, Map.of()))));
+        }
+        assertThatThrownBy(() -> phone.get("/account/whoami")).hasMessageContaining("retry later");
+        alice.post("/logout", Map.of());
+        assertThatThrownBy(() -> alice.get("/account/whoami")).hasMessageContaining("the access token is not valid");
         federation.startServer("south");
         waitUntil(() -> catchThrowable(() -> phone.get("/account/whoami")) == null);
 
-        assertThat(phone.get("/sync").at("/to_device/events")).hasSize(1);
+        assertThat(phone.get("/sync").at("/to_device/events")).hasSize(2);
     }
 
     @Test
     @ExpectedToFail(
-            value = "the first replica's credentials work while another replica is awaited",
+            value = "an outdated replica is indistinguishable from a current one, and a split must refuse no send",
             withExceptions = AssertionError.class)
     void outdatedReplicaRevivesNoPasswordAfterAWipe() throws Exception {
+        wipeAfterResetThatSouthMissed();
+
+        assertThat(catchThrowable(() -> logIn("north"))).isNotNull();
+    }
+
+    @Test
+    void currentReplicaEndsWhatAnOutdatedOneHasRevived() throws Exception {
+        wipeAfterResetThatSouthMissed();
+        JsonClient phone = logIn("north");
+
+        federation.startServer("east");
+
+        waitUntil(() -> String.valueOf(catchThrowable(() -> phone.get("/account/whoami")))
+                .contains("the access token is not valid"));
+        assertThatThrownBy(() -> logIn("north")).hasMessageContaining("password");
+    }
+
+    @Test
+    void restoreKeepsTheRoomOfAnInviteThatABundleBrought() throws Exception {
+        runOn("north", "backup", directory.resolve("backup"));
+        federation.stopServer("north");
+        String invitedId = bob.post("/createRoom", Map.of("invite", List.of("@alice:north")))
+                .path("room_id")
+                .asString();
+        runOn("south", "bundle", "export", "north", directory.resolve("bundle"));
+        federation.stopServer("south");
+        federation.startServer("north");
+        runOn("north", "bundle", "import", directory.resolve("bundle"));
+
+        restoreNorth();
+
+        assertThat(alice.post("/join/" + invitedId, Map.of()).path("room_id").asString())
+                .isEqualTo(invitedId);
+    }
+
+    @Test
+    void wipeRepeatsNoServerNotice() throws Exception {
+        String firstId = cancelTopicOfAlice();
+        waitUntil(() -> listNoticeRoomIds().contains(firstId));
+        awaitReplication(1);
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        federation.startServer("north");
+        waitUntil(() -> listNoticeRoomIds().contains(firstId));
+
+        // A repeated notice would precede this one.
+        String secondId = cancelTopicOfAlice();
+        waitUntil(() -> listNoticeRoomIds().contains(secondId));
+
+        assertThat(listNoticeRoomIds()).containsExactly(firstId, secondId);
+    }
+
+    /** Returns the ID of a new room in which alice sets the topic while bob demotes her. */
+    private String cancelTopicOfAlice() throws InterruptedException {
+        String id = bob.post(
+                        "/createRoom",
+                        Map.of(
+                                "preset",
+                                "public_chat",
+                                "power_level_content_override",
+                                Map.of("users", Map.of("@alice:north", 50))))
+                .path("room_id")
+                .asString();
+        TrainingRun.joinRoom(alice, id, "south");
+        waitUntil(() -> bob.get("/rooms/" + id + "/joined_members").toString().contains("@alice:north"));
+        federation.stopServer("south");
+        alice.sendRequest("PUT", "/rooms/" + id + "/state/m.room.topic", Map.of("topic", "canceled"));
+        federation.stopServer("north");
+        federation.startServer("south");
+        bob.sendRequest("PUT", "/rooms/" + id + "/state/m.room.power_levels", Map.of("users", Map.of()));
+        federation.startServer("north");
+        return id;
+    }
+
+    /** Returns the room that each of alice's server notices names. */
+    private List<String> listNoticeRoomIds() {
+        return alice.get("/sync").findValues("org.dunmore.weft.canceled_changes").stream()
+                .map(notice -> notice.path("room_id").asString())
+                .toList();
+    }
+
+    /** Leaves north running with the log of south. East, which has the reset, is stopped. */
+    private void wipeAfterResetThatSouthMissed() throws Exception {
         federation.addServer("east");
         awaitReplication(2);
         federation.stopServer("south");
@@ -127,8 +240,6 @@ class OutdatedDiskTest extends FederationFixture {
         federation.startServer("north");
         waitUntil(() ->
                 federation.createAdminClient("north").get("/users").toString().contains("@amina:north"));
-
-        assertThat(catchThrowable(() -> logIn("north"))).isNotNull();
     }
 
     /** Takes a backup of north, and then replaces the key of amina's device. {@code observer} is a user of the other server. */
@@ -158,6 +269,10 @@ class OutdatedDiskTest extends FederationFixture {
 
     private void restoreInSplit() {
         federation.stopServer("south");
+        restoreNorth();
+    }
+
+    private void restoreNorth() {
         federation.stopServer("north");
         runOn("north", "restore", directory.resolve("backup"));
         federation.startServer("north");

@@ -39,7 +39,7 @@ class OverviewTest extends FederationFixture {
         waitUntil(() -> getSouthRow().path("contact").asString().equals("unreachable"));
 
         assertThat(runOn("north", "overview"))
-                .containsPattern("Damage\nsouth +" + release + " +unreachable for .* MiB");
+                .containsPattern("Damage\nsouth +" + release + " +unreachable for at least .*, detected .* MiB");
         assertThat(runOn("north", "doctor")).contains("Weft " + release, "1 unreachable, including [south]");
         federation.startServer("south");
         waitUntil(() -> getSouthRow().path("contact").asString().equals("reachable"));

@@ -113,6 +113,9 @@ public final class Devices {
     }
 
     private Session loadSession(String tokenHash) {
+        if (serverLog.mayBeRolledBack() && !tokens.containsLocal(tokenHash) && !tokens.hasDeletion(tokenHash)) {
+            throw createLostLoginError();
+        }
         ObjectNode token = getSessionRow(tokens, tokenHash);
         String userId = token.get("user_id").stringValue();
         String deviceId = token.get("device_id").stringValue();
@@ -136,8 +139,12 @@ public final class Devices {
     /** A client discards its session and its local data after a 401, so a login that can still return gets a 503. */
     private MatrixException createTokenError(boolean mayResultFromLoss) {
         return mayResultFromLoss && serverLog.mayRowsReturn()
-                ? ClientErrors.createCatchingUpError("logins", "retry later, or log in again")
+                ? createLostLoginError()
                 : new MatrixException(401, "M_UNKNOWN_TOKEN", "the access token is not valid");
+    }
+
+    private static MatrixException createLostLoginError() {
+        return ClientErrors.createCatchingUpError("logins", "retry later, or log in again");
     }
 
     private static boolean isValid(ObjectNode device, @Nullable ObjectNode account) {
@@ -226,9 +233,12 @@ public final class Devices {
         return devices.isUnknown(userId, deviceId);
     }
 
-    /** Like {@link #mayLackDevice}, but also true while a server that is no known replica can return the device. */
+    /** Like {@link #mayLackDevice}, but also true while a server that is no known replica can return the device, or a rollback can hide it. */
     public boolean mayDeviceReturn(String userId, String deviceId) {
-        return devices.mayReturn(userId, deviceId);
+        return devices.mayReturn(userId, deviceId)
+                || (serverLog.mayBeRolledBack()
+                        && !devices.containsLocal(userId, deviceId)
+                        && !devices.hasDeletion(userId, deviceId));
     }
 
     /** Returns whether this disk records the end of the device's login, as opposed to knowing nothing of it. */

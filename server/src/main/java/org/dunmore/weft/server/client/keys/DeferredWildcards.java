@@ -13,15 +13,16 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
 
-/** The to-device messages for all devices of a user that arrived while the server log was incomplete. Each device gets them when it returns, and the completion deletes them. */
+/** The to-device messages for all devices of a user that arrived while the server log was incomplete, or a rollback was possible. Each device gets them when it returns, and the completion deletes them. */
 final class DeferredWildcards {
     private static final int MESSAGES_PER_SLICE = 256;
-    private static final long FULL_DISK_RETRY_MILLIS = 1000;
+    private static final long RETRY_MILLIS = 1000;
 
     private final ServerContext context;
     private final ReplicatedStore store;
     private final Devices devices;
     private final DeviceInboxes inboxes;
+    private boolean isSliceScheduled;
 
     DeferredWildcards(ServerContext context, Devices devices, DeviceInboxes inboxes) {
         this.context = context;
@@ -36,6 +37,7 @@ final class DeferredWildcards {
     void addMessage(String userId, List<String> servedDeviceIds, String source, byte[] event) {
         long number = SerialNumbers.createNumber(store, context.time().getWallMillis());
         storeMessage(startKey(userId).writeLong(number).toByteArray(), servedDeviceIds, source, event);
+        scheduleSlice(RETRY_MILLIS);
     }
 
     private void storeMessage(byte[] key, List<String> servedDeviceIds, String source, byte[] event) {
@@ -53,21 +55,27 @@ final class DeferredWildcards {
     }
 
     private void scheduleSlice(long delayMillis) {
-        var _ = context.eventLoop().schedule(this::deleteSlice, delayMillis, TimeUnit.MILLISECONDS);
+        if (!isSliceScheduled) {
+            isSliceScheduled = true;
+            var _ = context.eventLoop().schedule(this::deleteSlice, delayMillis, TimeUnit.MILLISECONDS);
+        }
     }
 
     private void deleteSlice() {
+        isSliceScheduled = false;
         List<byte[]> keys = store.streamKeys(Table.DEFERRED_WILDCARDS.createKey())
                 .limit(MESSAGES_PER_SLICE)
                 .toList();
         if (keys.isEmpty() || context.gateway().getServerLog().mayLackRows()) {
             return;
         }
-        if (context.commitGate().isStorageAvailable()) {
+        // No listener reports the end of either condition.
+        if (context.commitGate().isStorageAvailable()
+                && !context.gateway().getServerLog().mayBeRolledBack()) {
             keys.forEach(store::delete);
             scheduleSlice(0);
         } else {
-            scheduleSlice(FULL_DISK_RETRY_MILLIS);
+            scheduleSlice(RETRY_MILLIS);
         }
     }
 

@@ -1,9 +1,11 @@
 package org.dunmore.weft.server.client.keys;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -42,17 +44,25 @@ final class KeyQueries {
     private final OneTimeKeys oneTimeKeys;
     private final CrossSigning crossSigning;
 
+    /** The local users for whom an answer has differed from this disk's rows. The completion of the server log changes it. */
+    private final Set<String> supplementedUserIds = new HashSet<>();
+
     KeyQueries(
             ServerContext context,
             LocalKeys localKeys,
             RemoteKeys remoteKeys,
             OneTimeKeys oneTimeKeys,
-            CrossSigning crossSigning) {
+            CrossSigning crossSigning,
+            DeviceListChanges changes) {
         this.context = context;
         this.localKeys = localKeys;
         this.remoteKeys = remoteKeys;
         this.oneTimeKeys = oneTimeKeys;
         this.crossSigning = crossSigning;
+        context.gateway().getServerLog().addCompletionListener(() -> {
+            supplementedUserIds.forEach(changes::handleKeyChange);
+            supplementedUserIds.clear();
+        });
     }
 
     @Nullable
@@ -66,8 +76,12 @@ final class KeyQueries {
                 : null;
         UserKeys keys = localKeys.getUserKeys(userId);
         if (published != null) {
+            ObjectNode storedKeys = keys.object().deepCopy();
             keys.applyPatch(new JsonFields(published.object()));
             localKeys.removeLoggedOutDevices(userId, keys);
+            if (!keys.object().equals(storedKeys)) {
+                supplementedUserIds.add(userId);
+            }
         }
         return keys;
     }

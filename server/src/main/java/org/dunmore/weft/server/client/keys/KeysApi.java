@@ -36,7 +36,7 @@ public final class KeysApi {
         OneTimeKeys oneTimeKeys = new OneTimeKeys(context, localKeys, runId);
         CrossSigning crossSigning = new CrossSigning(context, localKeys, logins, changes);
         RemoteKeys remoteKeys = new RemoteKeys(context, remoteQueries);
-        KeyQueries queries = new KeyQueries(context, localKeys, remoteKeys, oneTimeKeys, crossSigning);
+        KeyQueries queries = new KeyQueries(context, localKeys, remoteKeys, oneTimeKeys, crossSigning, changes);
         DeviceInboxes inboxes = new DeviceInboxes(context, userWaker);
         ToDeviceMessages messages = new ToDeviceMessages(context, routes, devices, inboxes);
         citations = new KeyCitations(context, roomWaker);

@@ -172,9 +172,8 @@ final class ToDeviceMessages {
                 .set("content", message.content));
         DeviceAddress recipient = message.recipient;
         boolean mayLackDevice = mayLackDevice(recipient)
-                || (!recipient.deviceId().equals(ALL_DEVICES)
-                        && unknownDeviceBytes.getOrDefault(source, 0L) < MAX_UNKNOWN_DEVICE_BYTES
-                        && devices.mayDeviceReturn(recipient.userId(), recipient.deviceId()));
+                || (unknownDeviceBytes.getOrDefault(source, 0L) < MAX_UNKNOWN_DEVICE_BYTES
+                        && mayDeviceReturn(recipient));
         if (mayLackDevice) {
             unknownDeviceBytes.merge(source, (long) Math.max(MIN_MESSAGE_BYTES, event.length), Long::sum);
         }
@@ -195,6 +194,13 @@ final class ToDeviceMessages {
         return recipient.deviceId().equals(ALL_DEVICES)
                 ? context.gateway().getServerLog().mayLackRows()
                 : devices.mayLackDevice(recipient.userId(), recipient.deviceId());
+    }
+
+    /** Unlike {@link #mayLackDevice}, this can hold without a known loss, so it makes no sender wait. */
+    private boolean mayDeviceReturn(DeviceAddress recipient) {
+        return recipient.deviceId().equals(ALL_DEVICES)
+                ? context.gateway().getServerLog().mayBeRolledBack()
+                : devices.mayDeviceReturn(recipient.userId(), recipient.deviceId());
     }
 
     private static List<DeviceMessage> parseMessages(JsonFields contentsByUser) {

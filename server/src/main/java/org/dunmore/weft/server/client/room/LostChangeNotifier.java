@@ -21,6 +21,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.client.levels.LostChanges;
@@ -34,7 +35,7 @@ public final class LostChangeNotifier {
     private static final Logger LOG = LoggerFactory.getLogger(LostChangeNotifier.class);
     private static final long CHECK_DELAY_MILLIS = 500;
 
-    /** How many times a backlog, whose events may restore a change, postpones a check. */
+    /** How many times a check waits for events that may restore a change, or for lost records of earlier notices. */
     private static final int MAX_POSTPONEMENTS = 120;
 
     private static final int MAX_LISTED_CHANGES = 20;
@@ -43,7 +44,7 @@ public final class LostChangeNotifier {
     private final ServerContext context;
     private final ServerNotices notices;
     private final Function<Room, RoomView> views;
-    private final JsonTable reportedEvents;
+    private final ReplicatedTable reportedEvents;
 
     /** The rooms with a merge that has yet to be checked. A row commits with its merge. */
     private final JsonTable unreportedMerges;
@@ -80,7 +81,7 @@ public final class LostChangeNotifier {
         this.context = context;
         this.notices = notices;
         this.views = views;
-        reportedEvents = new JsonTable(context.store(), Table.REPORTED_CHANGES);
+        reportedEvents = new ReplicatedTable(context, Table.REPORTED_CHANGES);
         unreportedMerges = new JsonTable(context.store(), Table.UNREPORTED_MERGES);
     }
 
@@ -135,8 +136,10 @@ public final class LostChangeNotifier {
             scheduledRoomIds.remove(roomId);
         } else if (!context.commitGate().isStorageAvailable()
                 || room.awaitsOwnEvents()
+                || !context.gateway().getServerLog().areRoomsReady()
                 || (postponementCount < MAX_POSTPONEMENTS
                         && (context.gateway().hasPendingEvents(roomId)
+                                || context.gateway().getServerLog().mayLackRows()
                                 || context.gateway().getRecovery().isRecovering(roomId)))) {
             scheduleCheck(roomId, postponementCount + 1, isFirstCheck);
         } else {
@@ -171,7 +174,7 @@ public final class LostChangeNotifier {
                     String description = changes.describeLoss(event);
                     if (description != null
                             && CopyMark.findMark(room, event) == null
-                            && !reportedEvents.contains(event.getId().toString())) {
+                            && !reportedEvents.containsLocal(event.getId().toString())) {
                         lossesByUser
                                 .computeIfAbsent(event.getSender(), _ -> new ArrayList<>())
                                 .add(new Loss(event, description));

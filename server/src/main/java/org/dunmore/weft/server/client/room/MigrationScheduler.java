@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -121,6 +120,12 @@ final class MigrationScheduler {
         return job.nextRun;
     }
 
+    /** Returns whether the state of {@code roomId} may lack lost events, so that no migration runs from or to it. */
+    boolean awaitsRecovery(RoomId roomId) {
+        RecoveryGate recovery = context.gateway().getRecovery();
+        return !recovery.isReady(roomId) || (context.rooms().findRoom(roomId) != null && recovery.isRecovering(roomId));
+    }
+
     private void startWatchingJobs(RoomId roomId) {
         Watch watch = watchesByRoom.remove(roomId);
         if (watch != null) {
@@ -166,8 +171,7 @@ final class MigrationScheduler {
         if (!reopener.needsReopening()) {
             return;
         }
-        RecoveryGate recovery = context.gateway().getRecovery();
-        if (!recovery.isReady(room.getId()) || recovery.isRecovering(room.getId())) {
+        if (awaitsRecovery(room.getId())) {
             scheduleCheck(room.getId(), MAX_RETRY_MILLIS);
         } else {
             var _ = services.rooms().prepareRoom(room.getId()).thenRun(reopener::reopenRoom);
@@ -238,11 +242,7 @@ final class MigrationScheduler {
                     .forEach(this::watchRoom);
             watchRoom(successorId);
             links.listHeldPredecessors(room).forEach(predecessor -> watchRoom(predecessor.getId()));
-            RecoveryGate recovery = context.gateway().getRecovery();
-            if (!context.commitGate().isStorageAvailable()
-                    || Stream.of(roomId, successorId)
-                            .anyMatch(id -> !recovery.isReady(id)
-                                    || (context.rooms().findRoom(id) != null && recovery.isRecovering(id)))) {
+            if (!context.commitGate().isStorageAvailable() || awaitsRecovery(roomId) || awaitsRecovery(successorId)) {
                 return CompletableFuture.failedFuture(new RemoteFailureException(
                         RemoteFailureException.Reason.UNREACHABLE,
                         "the disk is full, or " + roomId + " is being recovered"));

@@ -254,6 +254,10 @@ public final class RoomUpgrades {
                         UpgradeLinks.REPLACEMENT_ROOM,
                         requireVersion(existingId, version).toString()));
             }
+            if (scheduler.awaitsRecovery(room.getId())) {
+                throw ClientErrors.createCatchingUpError(
+                        "events", "upgrade the room once it has been compared with another member");
+            }
             ClientErrors.requireStorage(context);
             admissionCheck.run();
             // The new room and the tombstone commit together. The migration does the rest, also after a restart.
