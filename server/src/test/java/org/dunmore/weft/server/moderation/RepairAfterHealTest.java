@@ -2,6 +2,7 @@ package org.dunmore.weft.server.moderation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.BiConsumer;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
@@ -12,6 +13,8 @@ import org.dunmore.weft.server.client.fixture.ThreeServerRoom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A revocation that lost its key stays outside the lineage for ever, but its repairs undo no later change. */
 class RepairAfterHealTest extends ThreeServerRoom {
@@ -140,12 +143,26 @@ class RepairAfterHealTest extends ThreeServerRoom {
 
     @Test
     void repairsADemotionIfTheLevelsHaveTheMaximumSize() {
+        assertRepairBesidePadding((content, padding) -> content.put("padding", padding));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the marker of a repair must fit into the content with the current entries",
+            withExceptions = AssertionError.class)
+    void repairsADemotionIfTheEntriesHaveTheMaximumSize() {
+        assertRepairBesidePadding(
+                (content, padding) -> content.putObject("notifications").put(padding.substring(20), 0));
+    }
+
+    /** {@code padder} adds a text to the concurrent power levels, which then nearly reach the content limit. */
+    private void assertRepairBesidePadding(BiConsumer<ObjectNode, String> padder) {
         setLevel(northAdmin, moderator, 0);
         Room stored = east.getRoom(room);
         int length = readContent(stored, getState().get(EventTypes.POWER_LEVELS, ""))
                 .toString()
                 .length();
-        editLevels(eastAdmin, content -> content.put("padding", "x".repeat(EventBody.MAX_CONTENT_BYTES - length - 20)));
+        editLevels(eastAdmin, content -> padder.accept(content, "x".repeat(EventBody.MAX_CONTENT_BYTES - length - 20)));
         settleServers();
 
         assertThat(getLevel(moderator)).isZero();

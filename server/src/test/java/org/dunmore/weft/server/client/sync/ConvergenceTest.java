@@ -36,7 +36,7 @@ import tools.jackson.databind.JsonNode;
 @ParameterizedClass
 @EnumSource(
         value = RoomVersion.class,
-        names = {"WEFT_1", "WEFT_2"})
+        names = {"WEFT_1", "WEFT_2", "WEFT_3"})
 @Tag("slow")
 class ConvergenceTest {
     private static final int SEED_COUNT = Integer.getInteger("weft.view.seeds", 40);
