@@ -70,6 +70,10 @@ public final class BulkSender implements FairQueue.Worker {
         return background;
     }
 
+    public boolean hasBulkStream() {
+        return streams.hasBulkStream();
+    }
+
     public boolean isChunking() {
         return chunkingStream != null;
     }

@@ -146,6 +146,7 @@ public final class Connection {
     private boolean open = true;
     private long overheadAllowance;
     private final Set<String> assumedFeatures = new HashSet<>();
+    private long failedProbeStartMillis = Scheduler.DISTANT_PAST;
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
     private long busyEndMillis = Scheduler.DISTANT_PAST;
     private long reportedBusyEndMillis = Scheduler.DISTANT_PAST;
@@ -238,6 +239,29 @@ public final class Connection {
         long responseMillis = ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS + peer.path.getUncongestedRoundTripMillis();
         return isAtCamp != isPeerAtCamp
                 && (isAtCamp || getUnansweredSinceMillis() < scheduler.getNow() - responseMillis);
+    }
+
+    /** Returns whether a transfer over a direct WAN path has stopped, so that probes must tell a cut from congestion. */
+    boolean needsProbe() {
+        return liveness.exceedsBaseTimeout()
+                && peer.isOverWan()
+                && !peer.isRelayed()
+                && !peer.isMetered()
+                && !peer.getAddresses().isEmpty()
+                && (sender.hasBulkStream() || receiver.getWaitEndMillis() > scheduler.getNow());
+    }
+
+    void recordFailedProbe(long startMillis) {
+        failedProbeStartMillis = startMillis;
+    }
+
+    /** Closes the connection if a cut has ended during its silence, because TCP's backoff can outlast the contact. */
+    void handleAnsweredProbe() {
+        if (needsProbe()
+                && !wasHeardSince(failedProbeStartMillis)
+                && peer.getRoundTripMillis() <= peer.path.getUncongestedRoundTripMillis()) {
+            close(false, "silent after the end of a cut");
+        }
     }
 
     public boolean awaitsPong() {

@@ -174,7 +174,7 @@ public final class ConnectionPlanner {
     }
 
     private static boolean mayDial(Peer peer) {
-        return !peer.isConnected() || peer.path.needsHandshakeSample();
+        return peer.connection == null || peer.path.needsHandshakeSample() || peer.connection.needsProbe();
     }
 
     private DialNeed getNeed(Peer peer) {
@@ -366,6 +366,9 @@ public final class ConnectionPlanner {
         public void onAnswered(Peer peer, boolean handshakeCharged) {
             long now = scheduler.getNow();
             DialNeed need = getNeed(peer);
+            if (peer.connection != null) {
+                peer.connection.handleAnsweredProbe();
+            }
             if (!peer.isConnected()
                     && (peer.handshakeFailed || policy.isHandshakeFree(need, now) || handshakeCharged)) {
                 dialer.secureDial(peer);

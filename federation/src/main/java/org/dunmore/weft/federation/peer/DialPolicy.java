@@ -96,7 +96,8 @@ final class DialPolicy {
     long getTimeoutMillis(DialNeed need, DialPriority priority, long now) {
         Peer peer = need.peer;
         long millis = Dialer.getTimeoutMillis(peer, expectsQueue(peer, now));
-        if (peer.isOverWan()) {
+        // The congestion of a silent connection may be that of earlier cuts, which its probes must detect.
+        if (peer.isOverWan() && (peer.connection == null || !peer.connection.needsProbe())) {
             millis += Math.max(uplink.getMaxCongestionMillis(now), 2 * uplink.getOverloadDelayMillis(peer, now));
         }
         return priority == DialPriority.REQUIRED && hasFailedInHeal(peer, now)

@@ -276,6 +276,9 @@ final class Dialer {
         }
         Peer peer = dial.peer;
         peer.path.discardPings();
+        if (dial.phase == Phase.CONNECTING && peer.connection != null) {
+            peer.connection.recordFailedProbe(dial.startMillis);
+        }
         boolean outdated = dial.phase == Phase.CONNECTING && peer.lastReachedMillis > dial.startMillis;
         if (dial.phase != Phase.CONNECTED && !outdated && !peer.isConnected()) {
             peer.handshakeFailed |= dial.phase == Phase.SECURING;

@@ -95,6 +95,11 @@ final class Liveness {
         return responseDeadline != Scheduler.NEVER;
     }
 
+    /** Returns whether a response is so late that only the slack keeps the connection open. */
+    boolean exceedsBaseTimeout() {
+        return awaitsResponse() && scheduler.getNow() - requestMillis >= timeout.getBaseTimeoutMillis();
+    }
+
     /** Returns whether any byte has arrived, which shows that the peer uses the connection. */
     boolean hasHeardPeer() {
         return heard;

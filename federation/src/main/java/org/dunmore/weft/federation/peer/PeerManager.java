@@ -444,7 +444,8 @@ public final class PeerManager {
             heartbeats.checkRoute();
         }
         for (Connection connection : connections.values()) {
-            if (connection.getPeer().path.needsHandshakeSample()
+            if ((connection.getPeer().path.needsHandshakeSample()
+                            || (connection.needsProbe() && !context.settings().metered()))
                     && !connection.getPeer().isRelayed()
                     && !connection.getPeer().getAddresses().isEmpty()) {
                 planner.requestProbe(connection.getPeer(), DialPriority.REQUIRED);

@@ -51,7 +51,12 @@ final class ResponseTimeout {
     }
 
     long getTimeoutMillis(long now) {
-        return MIN_TIMEOUT_MILLIS + 4L * path.getRoundTripMillis() + getTotalSlackMillis(now);
+        return getBaseTimeoutMillis() + getTotalSlackMillis(now);
+    }
+
+    /** Returns {@link #getTimeoutMillis} without the slack of late responses, which earlier cuts may have caused. */
+    long getBaseTimeoutMillis() {
+        return MIN_TIMEOUT_MILLIS + 4L * path.getRoundTripMillis();
     }
 
     /** Returns the time after which a response is overdue. The peer is then probably gone, but may only be slow. */

@@ -81,6 +81,31 @@ class FlappingLinkTest {
         assertThat(camp.getFirst().hasEvent(roomId, eventId)).isTrue();
     }
 
+    /** The connection survives the first cuts, whose delays extend its timeout. A contact has room for 640 kB. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 350, 700})
+    void eachContactCarriesAGapAfterShortCuts(int extraCutMillis) {
+        TreeFixture fixture = new TreeFixture("ab").addLink("ab", 256_000, 600);
+        Simulation simulation = fixture.startServers().simulation;
+        List<SimulatedServer> servers = simulation.getServers();
+        RoomId roomId = simulation.createRoom(servers);
+        fixture.cutSites("a", "b");
+        simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 2500, 2000));
+        simulation.awaitResult(simulation.getUser(1).sendMessages(roomId, 2500, 2000));
+
+        for (int cutSeconds : List.of(20, 3, 6, 9, 12, 15, 6, 12, 6)) {
+            simulation.runFor(1000L * cutSeconds + extraCutMillis);
+            long formerBytes = fixture.network.countBytes(servers, servers);
+            fixture.network.healNetwork();
+            simulation.runFor(10_000);
+            fixture.cutSites("a", "b");
+
+            assertThat(fixture.network.countBytes(servers, servers) - formerBytes)
+                    .as("bytes after a cut of %d s", cutSeconds)
+                    .isGreaterThan(20_000);
+        }
+    }
+
     @Test
     void packSurvivesTheReconnectionsOfANeighbor() {
         TreeFixture fixture =
