@@ -20,6 +20,9 @@ final class QueueLink {
     private static final long MIN_OFFER_INTERVAL_MILLIS = 20_000;
     private static final long MAX_OFFER_INTERVAL_MILLIS = 3_600_000;
 
+    /** What {@link Mailbox#handleMessage} charges for the responses to one batch: its status, and a superseded receipt. */
+    private static final int RESPONSE_COST = 550;
+
     private final BatchQueue queue;
     private final Connection connection;
     private final boolean isDirect;
@@ -67,6 +70,7 @@ final class QueueLink {
             sentPosition = position;
             offerBackoff.reset();
             offerBackoff.recordFailure(now);
+            connection.grantAllowance(RESPONSE_COST);
             sendMessage(new MailboxMessage.SignedBatch(batch), batch.length);
         }
     }
