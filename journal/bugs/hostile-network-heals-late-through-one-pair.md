@@ -6,4 +6,4 @@ Found by `./weft scenario sweep --seeds 91001-91300` at 2070d4e, as its only bre
   `SimulatedTraffic.awaitEqualTips` needs equal tips at one instant, which a path of several long links never gives.
 - **Fix.** In a room with a running hostile member, it awaits the tips that exist at its start.
 - **The other misses of the 300.** The heal target in 7, bytes in 28, delivery in a heal in 159, and delivery in a split in 77. No honest server was penalized.
-- **Test.** None.
+- **Test.** `SimulatedRunTest.awaitEndsWhileHostileMembersKeepWriting`.

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
-/** Generated networks whose heal is late. Each takes about a minute to simulate. */
+/** Networks whose heal is late. Each takes about a minute to simulate. */
 @Tag("slow")
 class LateHealTest {
     @Test
@@ -17,6 +18,38 @@ class LateHealTest {
         SweepResult result = SweepResult.simulateNetwork(new CampScenarioGenerator(430));
 
         assertThat(result.listMisses()).as(result.formatLine()).doesNotContain(SweepResult.Check.P4);
+    }
+
+    /** Four seeds took 31 to 79 s. Which of them exceed P4's 60 s changes with any timing, so the limit is lower. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a paused tree edge on a wide link stays paused while a fetch over a collapsed link brings any bytes",
+            withExceptions = AssertionError.class)
+    void gapLeavesACollapsedLinkOfAMeteredSite() {
+        Scenario scenario = ScenarioParser.parseScenario("""
+            {"name": "collapsing-link", "seed": 3, "servers": 6, "users": 60, "metered": "4-5",
+             "sites": {"a": "0-1", "b": "2", "c": "3", "d": "4-5"},
+             "links": [{"between": ["a", "b"], "rtt_ms": 20, "mbit_s": 50}, {"between": ["a", "c"], "rtt_ms": 20, "mbit_s": 50},
+                       {"between": ["b", "c"], "rtt_ms": 20, "mbit_s": 50}, {"between": ["a", "d"], "rtt_ms": 300, "mbit_s": 0.6},
+                       {"between": ["b", "d"], "rtt_ms": 100, "mbit_s": 0.3}, {"between": ["c", "d"], "rtt_ms": 200, "mbit_s": 0.6}],
+             "hostile": [{"server": 1, "behavior": "request_flood"}, {"server": 5, "behavior": "request_flood"}],
+             "rooms": [{"name": "all", "count": 3, "servers": 6, "users": 30, "weight": 1}],
+             "traffic": {"room_zipf": 1, "sender_zipf": 1, "body_bytes": {"median": 55, "p99": 450}, "text": "english", "state_change_percent": 0},
+             "steps": [{"do": "load", "rate": 5}, {"do": "cut", "groups": ["0-3", "4-5"]},
+                       {"do": "fill", "room": "all", "servers": "4", "events": 80000}, {"do": "fill", "room": "all", "servers": "0", "events": 6000},
+                       {"do": "wait", "seconds": 20}, {"do": "heal"}, {"do": "wait", "seconds": 5},
+                       {"do": "link", "between": ["b", "d"], "rtt_ms": 700, "mbit_s": 5}, {"do": "wait", "seconds": 10},
+                       {"do": "link", "between": ["c", "d"], "rtt_ms": 200, "mbit_s": 0.03}, {"do": "await_convergence", "timeout_s": 200}]}
+            """);
+
+        JsonNode await = new SimulatedRun(scenario, new SimulatedRun.Options(1, SweepResult.BODIES_PER_EVENT, 1, false))
+                .runScenario()
+                .at("/awaits/0");
+
+        // The links have their final rates after 15 s.
+        assertThat(await.get("seconds").asDouble())
+                .isLessThan(15 + 1.25 * await.get("floor_seconds").asDouble());
     }
 
     @Test

@@ -103,6 +103,25 @@ class SimulatedRunTest {
                 .containsExactly(true, true, false, false);
     }
 
+    /** The backdating servers write several events in each round trip, so the tips are never equal. */
+    @Test
+    void awaitEndsWhileHostileMembersKeepWriting() {
+        Scenario scenario = ScenarioParser.parseScenario("""
+            {"name": "test", "seed": 1, "servers": 6, "users": 6, "sites": {"west": "0-2", "east": "3-5"},
+             "links": [{"between": ["west", "east"], "rtt_ms": 1500, "mbit_s": 10}],
+             "hostile": [{"server": 2, "behavior": "backdate_after_ban"}, {"server": 5, "behavior": "backdate_after_ban"}],
+             "rooms": [{"name": "all", "count": 1, "servers": 6, "users": 6, "weight": 1}],
+             "traffic": {"room_zipf": 1, "sender_zipf": 1, "body_bytes": {"median": 55, "p99": 450},
+                         "text": "english", "state_change_percent": 0},
+             "steps": [{"do": "cut", "groups": ["0-2", "3-5"]}, {"do": "wait", "seconds": 5}, {"do": "heal"},
+                       {"do": "await_convergence", "timeout_s": 60}]}
+            """);
+
+        ObjectNode report = new SimulatedRun(scenario, new SimulatedRun.Options(1, 1, 1, false)).runScenario();
+
+        assertThat(report.get("failure")).isNull();
+    }
+
     @Test
     void reportsATimeout() {
         assertThat(runScenario(1, "").get("failure").asString()).startsWith("timeout after 1000 ms");
