@@ -5,4 +5,4 @@
 - **Cause.** The room was closed with an `events_default` of 50, which the check of a concurrent redaction also reads.
 - **Fix.** The room is closed with the lesser of 50 and `redact`, above `users_default`. The resolver is frozen, so its reading stays.
 - **Test.** `UpgradeCopyTest.closingTheOldRoomCancelsNoConcurrentRedaction`.
-- **Cost.** Users from the redact level on can write in the old room. Where everybody may redact, the fault remains.
+- **Cost.** Users from the redact level on can write in the old room. A room where everybody may redact [is closed in another way](closing-cancels-default-level-redactions.md).

@@ -135,9 +135,13 @@ public final class ClientApi {
             return Response.fromJson(Map.of("boot_id", Long.toHexString(timeline.getBootId())));
         });
         typing.loadStamps();
+        LostChangeNotifier notifier = new LostChangeNotifier(
+                context,
+                new ServerNotices(context, rooms, memberships, accounts::canBeMember, accountData::tagNoticeRoom),
+                this::getView);
         upgrades = new RoomUpgrades(
                 new RoomUpgrades.Services(
-                        context, rooms, memberships, aliases, directory, accountData::copyRoomSettings),
+                        context, rooms, memberships, aliases, directory, accountData::copyRoomSettings, notifier),
                 this::getView);
         upgrades.addRoutes(routes);
         LevelEdits levelEdits = timeline.createLevelEdits(context.store());
@@ -151,12 +155,7 @@ public final class ClientApi {
                         keys.getCitations(),
                         this::getView)
                 .addRoutes();
-        new LostChangeNotifier(
-                        context,
-                        new ServerNotices(
-                                context, rooms, memberships, accounts::canBeMember, accountData::tagNoticeRoom),
-                        this::getView)
-                .startChecks();
+        notifier.startChecks();
         timeline.setSyncExtension(keys.getSyncExtension());
         new PushRuleEndpoints(accountData).addRoutes(routes);
         PushApi.startPushing(

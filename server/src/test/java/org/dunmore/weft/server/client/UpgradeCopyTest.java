@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -179,9 +178,6 @@ class UpgradeCopyTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the frozen resolver also reads the raised events_default for a concurrent redaction",
-            withExceptions = AssertionError.class)
     void closingARoomOfWeft2WhereEverybodyMayRedactCancelsNoRedaction() {
         assertRedactionOutlastsUpgrade(createRoom("org.dunmore.weft.2", 100), 0);
     }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -163,7 +162,6 @@ class UpgradeMergeTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "notices cover only the merges within one room", withExceptions = AssertionError.class)
     void senderOfARefusedChangeGetsANotice() {
         String roomId = createRoom(DEFAULT_VERSION, 150);
         federation.splitOff(east);
@@ -174,9 +172,41 @@ class UpgradeMergeTest extends UpgradeFixture {
         awaitMembership(newId, moderator, "join");
         federation.awaitQuiescence();
 
-        assertThat(listJoinedRooms(moderator).stream()
-                        .flatMap(id -> RoomUpgradeTest.listBodies(moderator, id).stream()))
-                .anyMatch(body -> body.contains("Your ban of " + member.id));
+        assertThat(listNotices(moderator)).singleElement().asString().contains("Your ban of " + member.id);
+    }
+
+    @Test
+    void onlyAnOverriddenChangeGetsANotice() {
+        String roomId = createRoom(DEFAULT_VERSION, 150);
+        federation.splitOff(north);
+        putState(admin, roomId, TOPIC, "{'topic':'overridden'}");
+        putState(admin, roomId, "m.room.name", "{'name':'copied'}");
+        setLevel(admin, roomId, member, 30);
+        setLevel(admin, roomId, guest, 30);
+        admin.changeMembership(roomId, "ban", "@outsider:a.test").assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        putState(creator, newId, TOPIC, "{'topic':'new'}");
+        setLevel(creator, newId, member, 10);
+        federation.healSplit();
+        awaitValue(newId, "m.room.name", "/name", "copied");
+        federation.awaitQuiescence();
+        putState(creator, newId, "m.room.name", "{'name':'later'}");
+        setLevel(creator, newId, guest, 0);
+        creator.changeMembership(newId, "unban", "@outsider:a.test").assertOk();
+        federation.awaitQuiescence();
+
+        assertThat(listNotices(admin))
+                .singleElement()
+                .asString()
+                .contains(TOPIC, member.id + " to 30")
+                .doesNotContain("m.room.name", guest.id, "outsider");
+    }
+
+    private static List<String> listNotices(ApiFixture.User user) {
+        return listJoinedRooms(user).stream()
+                .flatMap(id -> RoomUpgradeTest.listBodies(user, id).stream())
+                .filter(body -> body.contains("\nYour "))
+                .toList();
     }
 
     @Test

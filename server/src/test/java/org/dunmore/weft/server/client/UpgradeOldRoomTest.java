@@ -35,6 +35,38 @@ class UpgradeOldRoomTest extends UpgradeFixture {
     }
 
     @Test
+    void repeatedUpgradeShowsNoLinkToTheWithdrawnRoom() {
+        String withdrawnId = upgradeAndMove(roomId);
+        putState(creator, roomId, TOMBSTONE, "{}");
+        String newId = upgradeAndMove(roomId);
+
+        assertThat(admin.get("/rooms/" + roomId + "/messages?dir=b&limit=100")
+                        .assertOk()
+                        .toString())
+                .contains(newId)
+                .doesNotContain(withdrawnId);
+    }
+
+    @Test
+    void canceledUpgradeReopensARoomThatWasClosedByEventType() {
+        String oldId = createRoom("org.dunmore.weft.2", 100);
+        ObjectNode levels = (ObjectNode) getState(creator, oldId, EventTypes.POWER_LEVELS);
+        putState(
+                creator, oldId, EventTypes.POWER_LEVELS, levels.put("redact", 0).toString());
+        federation.splitOff(north);
+        setLevel(creator, oldId, admin, 99);
+        upgradeRoom(admin, oldId);
+        assertThat(getState(admin, oldId, EventTypes.POWER_LEVELS)
+                        .at("/events/m.room.message")
+                        .asInt(0))
+                .isEqualTo(1);
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        member.sendText(oldId, "reopened").assertOk();
+    }
+
+    @Test
     void rejoinAfterAConcurrentLeaveStaysInTheReplacement() {
         putState(creator, roomId, EventTypes.JOIN_RULES, "{'join_rule':'public'}");
         federation.exchangeEvents();

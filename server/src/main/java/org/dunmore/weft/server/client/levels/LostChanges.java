@@ -82,13 +82,17 @@ public final class LostChanges {
         if (winner != null && content.equals(readContent(winner))) {
             return null;
         }
-        if (event.getType().equals(EventTypes.SEAL)) {
-            return content.has("automatic") ? null : "change of the seal of " + event.getStateKey();
-        }
-        return ("change of " + event.getType() + " " + event.getStateKey()).strip();
+        return event.getType().equals(EventTypes.SEAL) && content.has("automatic") ? null : describeSetting(event);
     }
 
-    private @Nullable String describeLostMembership(StateEvent event) {
+    public static String describeSetting(StateEvent event) {
+        return event.getType().equals(EventTypes.SEAL)
+                ? "change of the seal of " + event.getStateKey()
+                : ("change of " + event.getType() + " " + event.getStateKey()).strip();
+    }
+
+    /** Returns null if the room has the membership that {@code event}, which can be of another room, has set. */
+    public @Nullable String describeLostMembership(StateEvent event) {
         String target = event.getStateKey();
         Membership current = state.getMembership(target);
         StateEvent replaced = event.getReplacedEvent();
@@ -115,17 +119,23 @@ public final class LostChanges {
         boolean isCanceled = state.isCanceled(event);
         state.visitReplacedEntries(event, (entry, winner) -> {
             if (isCanceled || !isReplacedBy(event, winner)) {
-                descriptions.add(entry.name() + " to " + Objects.toString(entry.level(), "the default"));
+                descriptions.add(describeEntry(entry.name(), entry.level()));
             }
         });
-        return descriptions.isEmpty()
-                ? null
-                : descriptions.stream()
-                        .limit(MAX_DESCRIBED_ENTRIES)
-                        .collect(Collectors.joining(
-                                ", ",
-                                "change of the power levels (",
-                                descriptions.size() > MAX_DESCRIBED_ENTRIES ? ", and more)" : ")"));
+        return descriptions.isEmpty() ? null : describeEntries(descriptions);
+    }
+
+    public static String describeEntry(String name, @Nullable Long level) {
+        return name + " to " + Objects.toString(level, "the default");
+    }
+
+    public static String describeEntries(List<String> descriptions) {
+        return descriptions.stream()
+                .limit(MAX_DESCRIBED_ENTRIES)
+                .collect(Collectors.joining(
+                        ", ",
+                        "change of the power levels (",
+                        descriptions.size() > MAX_DESCRIBED_ENTRIES ? ", and more)" : ")"));
     }
 
     private boolean isReplacedBy(StateEvent event, @Nullable StateEvent winner) {

@@ -38,9 +38,7 @@ final class EntryMerger {
     }
 
     Result mergeRegister(CopiedRegister register) {
-        List<StateWrite> roomHeads = graph.listIndexes().stream()
-                .flatMap(index -> listRoomHeads(index, register, write -> isRemaining(write, 0)).stream())
-                .toList();
+        List<StateWrite> roomHeads = listRemainingRoomHeads(register);
         List<StateWrite> heads = roomHeads.stream()
                 .filter(write -> roomHeads.stream().noneMatch(other -> supersedesWrite(register, other, write)))
                 .toList();
@@ -51,6 +49,17 @@ final class EntryMerger {
                         .filter(write -> register.isRestriction(write)
                                 && !isKnown(register, write, target, target.getCurrentFrontier()))
                         .toList());
+    }
+
+    /** Returns whether a remaining write of a later room follows {@code write}. */
+    boolean isSuperseded(CopiedRegister register, StateWrite write) {
+        return listRemainingRoomHeads(register).stream().anyMatch(other -> supersedesWrite(register, other, write));
+    }
+
+    private List<StateWrite> listRemainingRoomHeads(CopiedRegister register) {
+        return graph.listIndexes().stream()
+                .flatMap(index -> listRoomHeads(index, register, write -> isRemaining(write, 0)).stream())
+                .toList();
     }
 
     /** Among equal values, the later room wins, and then the event that its own room has selected. */

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
@@ -50,6 +52,7 @@ public final class LostChangeNotifier {
     private final JsonTable unreportedMerges;
 
     private final Map<RoomId, Checkpoint> checkpoints = new HashMap<>();
+    private final Set<EventId> reportingEventIds = new HashSet<>();
     private final Set<RoomId> markedRoomIds = new HashSet<>();
     private final Set<RoomId> scheduledRoomIds = new HashSet<>();
 
@@ -75,7 +78,7 @@ public final class LostChangeNotifier {
         }
     }
 
-    private record Loss(StateEvent event, String description) {}
+    record Loss(StateEvent event, String description) {}
 
     public LostChangeNotifier(ServerContext context, ServerNotices notices, Function<Room, RoomView> views) {
         this.context = context;
@@ -169,26 +172,41 @@ public final class LostChangeNotifier {
             candidates.addAll(
                     changes.listCandidates(context.serverName(), StateGraph.EMPTY_FRONTIER, Integer.MAX_VALUE));
         }
-        Map<String, List<Loss>> lossesByUser = new LinkedHashMap<>();
+        List<Loss> losses = new ArrayList<>();
         return SlicedLoop.runSteps(context, candidates, event -> {
                     String description = changes.describeLoss(event);
-                    if (description != null
-                            && CopyMark.findMark(room, event) == null
-                            && !reportedEvents.containsLocal(event.getId().toString())) {
-                        lossesByUser
-                                .computeIfAbsent(event.getSender(), _ -> new ArrayList<>())
-                                .add(new Loss(event, description));
+                    if (description != null && isUnreported(room, event)) {
+                        losses.add(new Loss(event, description));
                     }
                     return CompletableFuture.completedFuture(null);
                 })
-                .thenCompose(_ -> SlicedLoop.runSteps(
+                .thenCompose(_ -> sendNotices(room, losses));
+    }
+
+    /** Returns whether {@code event} is a user's own change, and no notice has named it. */
+    boolean isUnreported(Room room, StateEvent event) {
+        return CopyMark.findMark(room, event) == null
+                && !reportedEvents.containsLocal(event.getId().toString());
+    }
+
+    /** Sends each sender one notice for the {@code losses} in {@code room} that no other call reports. */
+    CompletableFuture<Void> sendNotices(Room room, List<Loss> losses) {
+        List<Loss> newLosses = losses.stream()
+                .filter(loss -> isUnreported(room, loss.event) && !reportingEventIds.contains(loss.event.getId()))
+                .toList();
+        newLosses.forEach(loss -> reportingEventIds.add(loss.event.getId()));
+        Map<String, List<Loss>> lossesByUser = newLosses.stream()
+                .collect(
+                        Collectors.groupingBy(loss -> loss.event.getSender(), LinkedHashMap::new, Collectors.toList()));
+        return SlicedLoop.runSteps(
                         context,
                         lossesByUser.entrySet(),
                         entry -> notices.sendNotice(entry.getKey(), createNotice(room, entry.getValue()))
                                 .thenRun(() -> entry.getValue()
                                         .forEach(loss -> reportedEvents.put(
                                                 JsonFields.createObject(),
-                                                loss.event.getId().toString())))));
+                                                loss.event.getId().toString()))))
+                .whenComplete((_, _) -> newLosses.forEach(loss -> reportingEventIds.remove(loss.event.getId())));
     }
 
     /** The message type is not {@code m.notice}, for which clients give no alert. */

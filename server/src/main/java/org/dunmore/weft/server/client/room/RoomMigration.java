@@ -222,11 +222,11 @@ final class RoomMigration {
         for (StateEvent levels = room.getCurrentState().get(EventTypes.POWER_LEVELS, "");
                 levels != null && links.followsUpgrade(room, levels);
                 levels = levels.getReplacedEvent()) {
-            if (RoomUpgrades.Services.isClosed(room, room.getState(levels.getFrontierBefore()))) {
+            if (new ClosingLevels(room, room.getState(levels.getFrontierBefore())).isClosed()) {
                 return;
             }
         }
-        if (links.findSuccessorId(room) != null && !RoomUpgrades.Services.isClosed(room, room.getCurrentState())) {
+        if (links.findSuccessorId(room) != null && !new ClosingLevels(room, room.getCurrentState()).isClosed()) {
             services.findLocalUpgrader(room).ifPresent(userId -> services.raiseMessageLevel(room, userId));
         }
     }

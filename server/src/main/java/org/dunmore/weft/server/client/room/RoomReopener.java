@@ -1,6 +1,8 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.List;
 import java.util.Objects;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
@@ -9,7 +11,7 @@ import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Restores the {@code events_default} of a room whose tombstone a merge has canceled without the levels that closed it. */
+/** Restores the {@link ClosingLevels} of a room whose tombstone a merge has canceled without the levels that closed it. */
 record RoomReopener(RoomUpgrades.Services services, UpgradeLinks links, Room room) {
     boolean needsReopening() {
         return findObsoleteClosing() != null;
@@ -21,17 +23,20 @@ record RoomReopener(RoomUpgrades.Services services, UpgradeLinks links, Room roo
         if (closing == null) {
             return;
         }
-        ObjectNode content = LevelDocument.readContent(room, room.getCurrentState())
-                .put("events_default", readDefaultLevel(closing.getFrontierBefore()));
+        ObjectNode content = LevelDocument.readContent(room, room.getCurrentState());
+        PowerLevels openLevels = room.getState(closing.getFrontierBefore()).getPowerLevels();
+        listChangedEntries(closing)
+                .forEach(entry -> LevelDocument.setEntry(
+                        content, entry, openLevels.findEntryLevel(entry.section(), entry.name())));
         services.findLocalAuthor(room, EventTypes.POWER_LEVELS)
                 .ifPresent(userId -> services.authorIfPermitted(
                         room, userId, EventTypes.POWER_LEVELS, "", LevelDocument.encodeChange(room, content)));
     }
 
-    /** Returns null if a user has changed {@code events_default} after the closing, or concurrently with it. */
+    /** Returns null if a user has changed one of those levels after the closing, or concurrently with it. */
     private @Nullable StateEvent findObsoleteClosing() {
         RoomState state = room.getCurrentState();
-        if (links.findSuccessorId(room) != null || !RoomUpgrades.Services.isClosed(room, state)) {
+        if (links.findSuccessorId(room) != null || !new ClosingLevels(room, state).isClosed()) {
             return null;
         }
         StateEvent closing = null;
@@ -39,7 +44,7 @@ record RoomReopener(RoomUpgrades.Services services, UpgradeLinks links, Room roo
                 .listEventsOfKey(EventTypes.POWER_LEVELS, "")
                 .reversed()) {
             if (state.isCanceled(event)
-                    || readDefaultLevel(event.getFrontierBefore()) == readDefaultLevel(event.getFrontierAfter())
+                    || listChangedEntries(event).isEmpty()
                     || (closing != null && room.getStateGraph().includesEvent(closing.getFrontierBefore(), event))) {
                 continue;
             }
@@ -64,8 +69,17 @@ record RoomReopener(RoomUpgrades.Services services, UpgradeLinks links, Room roo
                                 && UpgradeLinks.isCanceledTombstone(room, tombstone));
     }
 
-    private long readDefaultLevel(int frontier) {
-        // No event has an empty type, so no entry of `events` overrides the default.
-        return room.getState(frontier).getPowerLevels().getRequiredLevel("", false);
+    private List<LevelDocument.Entry> listChangedEntries(StateEvent levels) {
+        return new ClosingLevels(room, room.getCurrentState())
+                .listEntries().stream()
+                        .filter(entry -> readLevel(levels.getFrontierBefore(), entry)
+                                != readLevel(levels.getFrontierAfter(), entry))
+                        .toList();
+    }
+
+    private long readLevel(int frontier, LevelDocument.Entry entry) {
+        return Objects.requireNonNullElse(
+                room.getState(frontier).getPowerLevels().findEntryLevel(entry.section(), entry.name()),
+                LevelDocument.getDefaultLevel(entry));
     }
 }

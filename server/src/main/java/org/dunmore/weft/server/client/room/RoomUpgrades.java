@@ -18,7 +18,6 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
-import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.peer.PeerStatus;
@@ -41,7 +40,6 @@ public final class RoomUpgrades {
     public static final String UNCHECKED_SERVERS = "org.dunmore.weft.unchecked_servers";
 
     private static final String ADDITIONAL_CREATORS = "additional_creators";
-    private static final long CLOSED_LEVEL = 50;
 
     /** The most that one upgrade takes of a user's allowance of bulk events, so that a room of any size can be upgraded. */
     private static final int MAX_CHARGED_EVENTS = 1000;
@@ -64,7 +62,8 @@ public final class RoomUpgrades {
             Memberships memberships,
             Aliases aliases,
             RoomDirectory directory,
-            SettingsCopier settings) {
+            SettingsCopier settings,
+            LostChangeNotifier notifier) {
         List<String> listLocalMembers(Room room) {
             return room
                     .getCurrentState()
@@ -126,27 +125,16 @@ public final class RoomUpgrades {
             raiseMessageLevel(room, userId);
         }
 
-        /** A higher level for invites or redactions would cancel concurrent ones. */
         void raiseMessageLevel(Room room, String userId) {
-            RoomState state = room.getCurrentState();
-            if (isClosed(room, state)) {
-                return;
+            ClosingLevels levels = new ClosingLevels(room, room.getCurrentState());
+            if (!levels.isClosed()) {
+                authorIfPermitted(
+                        room,
+                        userId,
+                        EventTypes.POWER_LEVELS,
+                        "",
+                        LevelDocument.encodeChange(room, levels.createClosedContent()));
             }
-            ObjectNode content = LevelDocument.readContent(room, state);
-            content.put("events_default", getClosedLevel(state)).remove(CopyMark.PROPERTY);
-            content.withObjectProperty(LevelDocument.EVENTS)
-                    .put(EventTypes.REDACTION, state.getPowerLevels().getRequiredLevel(EventTypes.REDACTION, false));
-            authorIfPermitted(room, userId, EventTypes.POWER_LEVELS, "", LevelDocument.encodeChange(room, content));
-        }
-
-        static boolean isClosed(Room room, RoomState state) {
-            return LevelDocument.readContent(room, state).path("events_default").longValue(0) >= getClosedLevel(state);
-        }
-
-        /** An {@code events_default} above {@code redact} would cancel concurrent redactions. */
-        private static long getClosedLevel(RoomState state) {
-            PowerLevels levels = state.getPowerLevels();
-            return Math.max(Math.min(CLOSED_LEVEL, levels.getRedactLevel()), levels.getDefaultUserLevel() + 1);
         }
 
         void authorIfPermitted(Room room, String userId, String type, @Nullable String stateKey, ObjectNode content) {
@@ -266,6 +254,7 @@ public final class RoomUpgrades {
             if (!context.gateway().getServerLog().mayLackRows()) {
                 services.settings().copyRoomSettings(userId, room.getId(), successorId);
             }
+            redactEndedTombstones(room, userId);
             announceOutdatedServers(room, userId, report.path(OUTDATED_SERVERS));
             services.closeRoom(room, userId, successorId);
             return scheduler
@@ -309,6 +298,18 @@ public final class RoomUpgrades {
                 RoomAccess.createBody(userId, EventTypes.POWER_LEVELS, "", levels));
         RoomPlan.requireAuthorized(events);
         return CreateRoomEndpoint.storeRoom(context, services.memberships(), events);
+    }
+
+    /** Release 0.4.0 takes a withdrawn tombstone for that of a concurrent upgrade, unless it is redacted. */
+    private void redactEndedTombstones(Room room, String userId) {
+        links.listLinkingEvents(room)
+                .forEach(tombstone -> services.authorIfPermitted(
+                        room,
+                        userId,
+                        EventTypes.REDACTION,
+                        null,
+                        JsonFields.createObject()
+                                .put("redacts", tombstone.getId().toString())));
     }
 
     /** The clients of those servers may ignore tombstones, and no Matrix client shows the response's list. */

@@ -77,7 +77,8 @@ final class StateReconciler {
                 .thenCompose(_ -> run.reconcileKeys(run.copier.listChangedKeys()))
                 .thenCompose(_ -> run.reconcileLevels())
                 .thenCompose(_ -> run.reconcileRedactions())
-                .thenCompose(_ -> run.reconcileBackwardBans(room, upgraderId));
+                .thenCompose(_ -> run.reconcileBackwardBans(room, upgraderId))
+                .thenCompose(_ -> run.reportLostWrites());
     }
 
     private UpgradeGraph getGraph(Room target) {
@@ -213,6 +214,24 @@ final class StateReconciler {
                     }
                 }
             });
+        }
+
+        /** Only the last room of an upgrade decides whether a change is lost. The server log has the records of earlier notices. */
+        CompletableFuture<Void> reportLostWrites() {
+            if (links.findSuccessorId(target) != null
+                    || context.gateway().getServerLog().mayLackRows()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            LostWrites writes = new LostWrites(
+                    graph,
+                    write -> isLocal(write.event().getSender())
+                            && services.notifier().isUnreported(write.room(), write.event()));
+            return runSteps(target, copier.listChangedKeys(), writes::examineKey)
+                    .thenCompose(_ -> runSteps(target, copier.listChangedEntries(), writes::examineEntry))
+                    .thenCompose(_ -> SlicedLoop.runSteps(
+                            context,
+                            graph.nodes,
+                            node -> services.notifier().sendNotices(node.room(), writes.listLosses(node.room()))));
         }
 
         /** Runs each step when this server may author events in {@code room}. */

@@ -221,6 +221,15 @@ final class UpgradeLinks {
                 .toList();
     }
 
+    /** Returns those of the newest tombstones of {@code room} that clients see with a link, whether or not they are in force. */
+    List<StateEvent> listLinkingEvents(Room room) {
+        return TOMBSTONE_TYPES.stream()
+                .flatMap(type -> room.getStateGraph().listEventsOfKey(type, "").reversed().stream()
+                        .limit(MAX_LINK_COUNT))
+                .filter(event -> readContent(room, event).has(REPLACEMENT_ROOM))
+                .toList();
+    }
+
     private boolean isWithdrawal(Room room, StateEvent tombstone) {
         return !isRedacted(room, tombstone) && parseTombstone(room, tombstone) == null;
     }

@@ -1,0 +1,8 @@
+# A change that a replacement refused or overrode got no notice (RIGHT-14)
+
+- **Found by** a reading of the upgrade rules; a test confirmed it.
+- **How it showed.** A moderator's ban in a split held in the old room but not in its replacement, and the moderator was not told.
+- **Cause.** Notices covered only the merges within one room.
+- **Fix.** After each reconciliation, `LostWrites` lists the local users' late changes whose value did not win, and that no write of a later room follows.
+- **Test.** `UpgradeMergeTest.senderOfARefusedChangeGetsANotice` and `onlyAnOverriddenChangeGetsANotice`.
+- **Cost.** A second pass over the changed keys. A server without a member in the new room sends none.
