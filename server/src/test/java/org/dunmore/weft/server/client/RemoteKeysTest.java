@@ -71,6 +71,29 @@ class RemoteKeysTest {
     }
 
     @Test
+    void completionOfTheLogReportsALocalUserWhoseRecordHadAnotherDevice() {
+        ApiFixture otherDisk = new ApiFixture("a.test");
+        TestDevice lostDevice = new TestDevice(otherDisk.registerUser("amal"));
+        ApiFixture.runOnLoop(() -> {
+            mailbox.recordBodies.put(amal.user.id, otherDisk.gateway.mailbox.handler.createRecordBody(amal.user.id));
+            server.gateway.mayLackRows = true;
+        });
+        assertThat(amal.queryKeys(amal.user.id)
+                        .get("device_keys")
+                        .get(amal.user.id)
+                        .propertyNames())
+                .contains(lostDevice.id);
+        amal.readSync();
+
+        ApiFixture.runOnLoop(() -> {
+            server.gateway.mayLackRows = false;
+            server.gateway.completionListeners.forEach(Runnable::run);
+        });
+
+        assertThat(amal.readDeviceList("changed")).containsExactly(amal.user.id);
+    }
+
+    @Test
     void fullQueueRefusesTheWholeRequest() {
         String body = "{'messages':{'@amal:a.test':{'*':{'text':'x'}},'@bo:b.test':{'*':{'text':'y'}}}}";
         mailbox.isFull = true;
