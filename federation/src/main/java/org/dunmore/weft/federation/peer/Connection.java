@@ -114,9 +114,8 @@ public final class Connection {
 
     boolean hasSentSummary;
 
-    /** The response to the peer's last summary. */
-    @Nullable
-    DirectoryTransfer directoryTransfer;
+    /** Cancels the unsent part of the response to the peer's last summary. */
+    Runnable directoryTransferCanceler = () -> {};
 
     @Nullable
     Set<String> features;

@@ -214,10 +214,8 @@ public final class Directory {
     }
 
     private static void cancelTransfer(Connection connection) {
-        if (connection.directoryTransfer != null) {
-            connection.directoryTransfer.cancelTransfer();
-            connection.directoryTransfer = null;
-        }
+        connection.directoryTransferCanceler.run();
+        connection.directoryTransferCanceler = () -> {};
     }
 
     private void chargeSentBytes(Connection connection, long byteCount) {
@@ -253,9 +251,10 @@ public final class Directory {
         });
         cancelTransfer(connection);
         if (!missing.isEmpty()) {
-            connection.directoryTransfer =
+            DirectoryTransfer transfer =
                     new DirectoryTransfer(connection, missing, byteCount -> chargeSentBytes(connection, byteCount));
-            connection.scheduleOutbound(connection.directoryTransfer);
+            connection.directoryTransferCanceler = transfer::cancelTransfer;
+            connection.scheduleOutbound(transfer);
         }
         return Math.max(message.hashes().size(), missing.size());
     }
