@@ -1,0 +1,41 @@
+package org.dunmore.weft.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A start on a full disk leaves each table with a copy or with parity. */
+class FullDiskRestartTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    @ExpectedToFail(
+            value = "the start copies its new tables, and the first reduction deletes those copies without parity",
+            withExceptions = AssertionError.class)
+    void tablesThatAStartWritesHaveParity() throws IOException {
+        try (Database database = new Database(directory)) {
+            reduceMirror(database);
+            new RandomRows(new Random(1)).fillDatabase(database);
+        }
+
+        try (Database database = new Database(directory)) {
+            reduceMirror(database);
+        }
+
+        List<String> tableNames = DataFile.TABLE.listFiles(directory).stream()
+                .map(path -> path.getFileName().toString())
+                .toList();
+        assertThat(new Mirror(directory, _ -> {}).listRepairableNames()).containsAll(tableNames);
+    }
+
+    private static void reduceMirror(Database database) throws IOException {
+        database.getScrubber().maintainMirror(() -> GroupCommitter.RESERVE_BYTES - 1);
+    }
+}
