@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The effects of an old room's later events on its replacements, and the reverse. */
@@ -44,6 +45,20 @@ class UpgradeOldRoomTest extends UpgradeFixture {
                         .assertOk()
                         .toString())
                 .contains(newId)
+                .doesNotContain(withdrawnId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the upgrade endpoint redacts ended tombstones", withExceptions = AssertionError.class)
+    void repeatedManualUpgradeShowsNoLinkToTheWithdrawnRoom() {
+        String withdrawnId = upgradeRoom(creator, roomId);
+        putState(creator, roomId, TOMBSTONE, "{}");
+        String newId = creator.createRoom("{'creation_content':{'predecessor':{'room_id':'%s'}}}".formatted(roomId));
+        putState(creator, roomId, TOMBSTONE, "{'replacement_room':'%s'}".formatted(newId));
+
+        assertThat(creator.get("/rooms/" + roomId + "/messages?dir=b&limit=100")
+                        .body()
+                        .toString())
                 .doesNotContain(withdrawnId);
     }
 

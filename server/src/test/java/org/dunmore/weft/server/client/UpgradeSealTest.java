@@ -7,6 +7,7 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seals of one user in both an old room and its replacement. */
 @Tag("slow")
@@ -58,6 +59,31 @@ class UpgradeSealTest extends UpgradeFixture {
         assertThat(readValue(newId, sealKey, "/reason")).isEmpty();
         putState(admin, roomId, sealKey, "{'sealed':false}");
         assertMessageStatus(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the copy replaces the automatic seal", withExceptions = AssertionError.class)
+    void copyOfAConcurrentSealRevealsNothingThatAnAutomaticSealHides() {
+        federation.splitOff(east);
+        putState(moderator, roomId, sealKey, "{'sealed':true}");
+        newId = upgradeRoom(creator, roomId);
+        federation.awaitQuiescence();
+        federation.isolateServers();
+        String ignoredId = admin.put("/rooms/" + newId + "/state/" + TOPIC, "{'topic':'ignored'}")
+                .getString("event_id");
+        putState(
+                admin,
+                newId,
+                sealKey,
+                "{'sealed':true,'automatic':true,'final':true,'ignored_event':'%s'}".formatted(ignoredId));
+        sealedEventId = member.sendText(newId, "spam").getString("event_id");
+        federation.splitOff(east);
+        federation.awaitQuiescence();
+        if (creator.get("/rooms/" + newId + "/event/" + sealedEventId).status() != 404) {
+            throw new IllegalStateException("the automatic seal does not hide " + sealedEventId);
+        }
+
+        assertMessageStatus(404);
     }
 
     private void upgradeAndSeal() {
