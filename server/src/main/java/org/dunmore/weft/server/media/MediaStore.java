@@ -115,6 +115,11 @@ final class MediaStore implements MediaFiles {
     /** Verifies each block when its first byte is read. The peer verifies all of them. */
     @Override
     public CompletableFuture<byte[]> readRange(MediaId id, int offset, int length) {
+        return readRange(id, offset, length, /* discardsDamagedFile= */ true);
+    }
+
+    /** A background copy discards no damaged file, because a peer that has a part of it may need the other blocks. */
+    CompletableFuture<byte[]> readRange(MediaId id, int offset, int length, boolean discardsDamagedFile) {
         return worker.submitTask(() -> {
             Path path = requirePath(id);
             try (MediaFile file = MediaFile.openForReading(path)) {
@@ -123,7 +128,9 @@ final class MediaStore implements MediaFiles {
                         "the range is outside the file");
                 int blockOffset = Math.ceilDiv(offset, MediaManifest.BLOCK_BYTES) * MediaManifest.BLOCK_BYTES;
                 if (blockOffset < offset + length && !file.isBlockValid(file.readManifest(id), blockOffset)) {
-                    discardDamagedFile(id, path);
+                    if (discardsDamagedFile) {
+                        discardDamagedFile(id, path);
+                    }
                     throw new MalformedDataException("a stored block does not match its hash");
                 }
                 return file.readBytes(offset, length);

@@ -263,7 +263,11 @@ final class UploadArchiver {
                 .thenApply(Optional::orElseThrow)
                 .thenCompose(manifest -> (offset >= manifest.length()
                                 ? completedFuture(new byte[0])
-                                : files.readRange(id, offset, manifest.getBlockEnd(offset) - offset))
+                                : files.readRange(
+                                        id,
+                                        offset,
+                                        manifest.getBlockEnd(offset) - offset,
+                                        /* discardsDamagedFile= */ false))
                         .thenAccept(
                                 block -> storeBlock(new UploadArchive.Header(manifest, entry), cursor, offset, block)))
                 .handle((_, failure) -> {

@@ -1,10 +1,15 @@
 package org.dunmore.weft.server.client.appservice;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.Chains;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
@@ -13,22 +18,22 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.config.ApplicationService;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The periods in which each room had an alias in one service's namespace. A row names the room's tips at the start or end of a
+ * The periods in which each room had an alias in one service's namespace. A row names the heads of the room's chains at the start or end of a
  * period, so it returns from the server log with the alias, and is valid in any copy of the room.
  */
 final class AliasRanges {
     /** The oldest change beyond these is dropped, and the events before the first remaining one are in no period. */
     private static final int MAX_CHANGE_COUNT = 128;
 
-    private static final int MAX_TIP_COUNT = 64;
+    private static final int MAX_HEAD_COUNT = 64;
     private static final String INDEX = "index";
     private static final String FOLLOWED = "followed";
-    private static final String TIP_IDS = "tip_ids";
-    private static final String TIP_COUNT = "tip_count";
-    private static final String ROOM_LENGTH = "room_length";
+    private static final String HEADS = "heads";
 
     private final ReplicatedTable changes;
     private final ApplicationService service;
@@ -64,16 +69,20 @@ final class AliasRanges {
         if (isFollowed == isOpen(room)) {
             return;
         }
-        ObjectNode row = JsonFields.createObject()
-                .put(FOLLOWED, isFollowed)
-                .put(TIP_COUNT, room.getChains().getTips().size())
-                .put(ROOM_LENGTH, room.getLength());
-        room.getChains().getTips().stream()
-                .map(Branch::getHeadPosition)
-                .sorted(Comparator.reverseOrder())
-                .limit(MAX_TIP_COUNT)
-                .map(position -> room.getEvent(position).getId().toString())
-                .forEach(row.putArray(TIP_IDS)::add);
+        ObjectNode row = JsonFields.createObject().put(FOLLOWED, isFollowed);
+        ArrayNode heads = row.putArray(HEADS);
+        Chains chains = room.getChains();
+        IntStream.range(0, chains.getBranchCount())
+                .mapToObj(chains::getBranch)
+                .sorted(Comparator.comparing(Branch::isTip)
+                        .thenComparingInt(Branch::getHeadPosition)
+                        .reversed())
+                .limit(MAX_HEAD_COUNT)
+                .map(branch -> room.getEvent(branch.getHeadPosition()))
+                .forEach(head -> heads.addObject()
+                        .put("event_id", head.getId().toString())
+                        .put("origin", getOriginName(room, head))
+                        .put("timestamp", head.getTimestamp()));
         addChange(room, row);
     }
 
@@ -89,26 +98,34 @@ final class AliasRanges {
                 .orElse(false);
     }
 
-    /** @param minPosition for a start with a tip that is lost or not named, the former length of the log; otherwise 0 */
-    private record Change(boolean isFollowed, List<Integer> tipPositions, int minPosition) {
+    /** @param lostTimestampsByOrigin the timestamp of each head that the room lacks, which its origin's earlier events do not exceed */
+    private record Change(boolean isFollowed, List<Integer> headPositions, Map<String, Long> lostTimestampsByOrigin) {
         static Change fromJson(Room room, ObjectNode row) {
-            boolean isFollowed = row.path(FOLLOWED).asBoolean();
-            List<Integer> tipPositions = row.path(TIP_IDS)
-                    .valueStream()
-                    .map(id -> room.findPosition(EventId.parse(id.stringValue())))
-                    .filter(position -> position >= 0)
-                    .toList();
-            boolean lacksTip = tipPositions.size() < row.path(TIP_COUNT).asInt(0);
-            return new Change(
-                    isFollowed,
-                    tipPositions,
-                    isFollowed && lacksTip ? row.path(ROOM_LENGTH).asInt() : 0);
+            Change change = new Change(row.path(FOLLOWED).asBoolean(), new ArrayList<>(), new HashMap<>());
+            for (JsonNode head : row.path(HEADS)) {
+                int position =
+                        room.findPosition(EventId.parse(head.path("event_id").stringValue()));
+                if (position >= 0) {
+                    change.headPositions.add(position);
+                } else {
+                    change.lostTimestampsByOrigin.merge(
+                            head.path("origin").stringValue(),
+                            head.path("timestamp").asLong(),
+                            Math::max);
+                }
+            }
+            return change;
         }
 
         boolean followsEvent(RoomView view, StoredEvent event) {
-            return event.getPosition() < minPosition
-                    || tipPositions.stream().anyMatch(position -> view.isInPast(event, position));
+            Long lostTimestamp = lostTimestampsByOrigin.get(getOriginName(view.getRoom(), event));
+            return (lostTimestamp != null && event.getTimestamp() <= lostTimestamp)
+                    || headPositions.stream().anyMatch(position -> view.isInPast(event, position));
         }
+    }
+
+    private static String getOriginName(Room room, StoredEvent event) {
+        return room.getOrigin(event).getCertificate().name();
     }
 
     private void addChange(Room room, ObjectNode row) {
