@@ -10,7 +10,7 @@ import {
   waitForDevices,
   waitForEvent,
 } from "./encrypted-chats.js";
-import { assertKnownFailure, clickButton, PASSWORD, saveScreenshot, submitLogin, waitUntil } from "./fixture.js";
+import { clickButton, PASSWORD, saveScreenshot, submitLogin, waitUntil } from "./fixture.js";
 import {
   attachFile,
   findMessage,
@@ -171,7 +171,7 @@ for (const [cause, expectedText, breakLibrary] of [
   });
 }
 
-test("expected to fail: a message for a login that has ended beyond a split is readable, or its sender is told", async (context) => {
+test("a message for a login that has ended beyond a split names the member who cannot read it", async (context) => {
   const { users, userPages, roomId } = await createChat();
   const [senderPage, page] = userPages;
   context.after(() => pages.cluster.runCommand("heal"));
@@ -188,13 +188,15 @@ test("expected to fail: a message for a login that has ended beyond a split is r
   await findMessage(senderPage, "secret order").getByText("held by all").waitFor();
   await findMessage(page, /has no key|secret order/).waitFor();
   await waitForReceiptDelay(page);
-  const isReadable = (await findMessage(page, "secret order").count()) > 0;
-  const isTold = (await senderPage.getByText("Cannot be read by").count()) > 0;
-  assert.deepEqual(await users[0].fetchReaderCounts(roomId), [Number(isReadable)]);
-  assertKnownFailure(() => assert.ok(isReadable || isTold));
+  await findMessage(senderPage, "secret order").getByText(`Cannot be read by ${users[1].id}`).waitFor();
+  assert.deepEqual(await users[0].fetchReaderCounts(roomId), [0]);
+  await sendText(senderPage, "later order");
+  await findMessage(page, "later order").waitFor();
+  await waitForReceiptDelay(senderPage);
+  assert.equal(await findMessage(senderPage, "later order").getByText("Cannot be read by").count(), 0);
 });
 
-test("expected to fail: a password change on another device deletes the drafts and keys", async () => {
+test("a password change on another device deletes the drafts and keys", async () => {
   const { users, userPages } = await createChat();
   const [page] = userPages;
   await page.locator("#draft").fill("secret draft");
@@ -202,10 +204,13 @@ test("expected to fail: a password change on another device deletes the drafts a
   await users[0].callApi("POST", "/account/password", { new_password: "battery staple", auth });
   await waitUntil("the login has ended", () => page.getByLabel("User name").isVisible());
   const storedKeys = await page.evaluate(() => Object.keys(localStorage));
-  assertKnownFailure(() => assert.deepEqual(storedKeys, []));
+  assert.deepEqual(storedKeys, []);
+  await waitUntil("no database of the user remains", async () =>
+    (await page.evaluate(() => indexedDB.databases())).every(({ name }) => !name.includes(users[0].id)),
+  );
 });
 
-test("expected to fail: each message names the member whose device has no key to claim", async () => {
+test("each message names the member whose device has no key to claim", async () => {
   const { users, userPages, roomId } = await createChat();
   const [page] = userPages;
   const [guest] = await pages.registerUsers(0);
@@ -219,5 +224,5 @@ test("expected to fail: each message names the member whose device has no key to
   await sendText(page, "second secret");
   await waitForEvent(page, "second secret");
   const text = await findMessage(page, "second secret").and(page.locator("[data-event-id]")).innerText();
-  assertKnownFailure(() => assert.match(text, /Cannot be read by/));
+  assert.match(text, /Cannot be read by/);
 });

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { assertKnownFailure, clickButton, waitUntil } from "./fixture.js";
+import { clickButton, waitUntil } from "./fixture.js";
 import {
   attachFile,
   drawPhoto,
@@ -161,7 +161,7 @@ test("a jump from the first unread message to the newest does not read those bet
   assert.deepEqual((await writer.fetchReaderCounts(roomId)).slice(10, 30), Array(20).fill(0));
 });
 
-test("expected to fail: a message that a seal hid from a reader is not read after the unseal", async () => {
+test("a message that a seal hid from a reader is not read after the unseal", async () => {
   const [owner, writer, reader] = await pages.registerUsers(0, 0, 0);
   const roomId = await owner.createRoom("Unsealed", writer, reader);
   const sealPath = `/rooms/${roomId}/state/org.dunmore.weft.seal/user:${writer.id}`;
@@ -173,10 +173,10 @@ test("expected to fail: a message that a seal hid from a reader is not read afte
   await page.close();
   await owner.callApi("PUT", sealPath, { sealed: false });
   const counts = await writer.fetchReaderCounts(roomId);
-  assertKnownFailure(() => assert.deepEqual(counts, [0, 1]));
+  assert.deepEqual(counts, [0, 1]);
 });
 
-test("expected to fail: “Mark read” on expired messages blocks no later receipt", async () => {
+test("“Mark read” on expired messages blocks no later receipt", async () => {
   const [writer, reader] = await pages.registerUsers(0, 0);
   const roomId = await writer.createRoom("Expired", reader);
   await writer.sendNumbered(roomId, "order", 12);
@@ -184,11 +184,34 @@ test("expected to fail: “Mark read” on expired messages blocks no later rece
   const requestUrls = [];
   page.on("request", (request) => requestUrls.push(decodeURIComponent(request.url())));
   await page.getByText("Mark read").waitFor();
+  // A sync would report the expiry, which removes the button.
+  await page.route("**/sync?*", (route) => route.abort());
+  await page.waitForEvent("requestfailed", (request) => request.url().includes("/sync?"));
   await writer.callApi("PUT", `/rooms/${roomId}/state/m.room.retention/`, { max_lifetime: 20_000 });
   await waitUntil("all have expired", async () => (await reader.readBodies(roomId)).length === 0);
   await clickButton(page, "Mark read");
+  await page.unrouteAll();
   const { event_id: eventId } = await writer.sendText(roomId, "Close the well");
   await waitUntilOnScreen(page, "Close the well");
   await waitForReceiptDelay(page);
-  assertKnownFailure(() => assert.ok(requestUrls.some((url) => url.endsWith(`/receipt/m.read/${eventId}`))));
+  assert.ok(requestUrls.some((url) => url.endsWith(`/receipt/m.read/${eventId}`)));
+});
+
+test("a refused receipt blocks no later one, and makes no skipped message read", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Refused", reader);
+  await writer.sendNumbered(roomId, "order", 12);
+  const page = await pages.openRoom(reader, "Refused");
+  const refusedUrls = new Set();
+  await page.route("**/receipt/**", (route) => {
+    const url = route.request().url();
+    if (refusedUrls.size === 0) refusedUrls.add(url);
+    return refusedUrls.has(url) ? route.fulfill({ status: 404, json: { errcode: "M_NOT_FOUND" } }) : route.continue();
+  });
+  await clickButton(page, "Mark read");
+  await waitUntil("a receipt is refused", () => refusedUrls.size > 0);
+  await page.getByText("Mark read").waitFor();
+  assert.deepEqual(await writer.fetchReaderCounts(roomId), Array(12).fill(0));
+  await scrollThrough(page, "#timeline-scroller", -1);
+  await waitForReaderCounts(writer, roomId, Array(12).fill(1));
 });

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertKnownFailure, clickButton, saveScreenshot } from "../fixture.js";
+import { clickButton, saveScreenshot, waitUntil } from "../fixture.js";
 import {
   confirmAction,
   findMessage,
@@ -135,7 +135,7 @@ test("removing an edit says that it undoes the edit, and an edit of a removed me
   assert.deepEqual(await user.readBodies(roomId), ["Send 30 crates"]);
 });
 
-test("expected to fail: search finds a message behind a page of outdated edits", async () => {
+test("search finds a message behind a page of outdated edits", async () => {
   const [user] = await pages.registerUsers(0);
   const roomId = await user.createRoom("Stock");
   await user.sendText(roomId, "insulin is in the fridge");
@@ -145,10 +145,10 @@ test("expected to fail: search finds a message behind a page of outdated edits",
   const page = await pages.logInUser(user);
   await searchText(page, "insulin");
   const texts = await readTexts(page, "#search");
-  assertKnownFailure(() => assert.deepEqual(texts, ["insulin is in the fridge"]));
+  assert.deepEqual(texts, ["insulin is in the fridge"]);
 });
 
-test("expected to fail: search finds the current text of an edit whose body lacks it", async () => {
+test("search finds the current text of an edit whose body lacks it", async () => {
   const [user] = await pages.registerUsers(0);
   const roomId = await user.createRoom("Fallback");
   const original = await user.sendText(roomId, "insulin is in the fridge");
@@ -161,10 +161,10 @@ test("expected to fail: search finds the current text of an edit whose body lack
   const page = await pages.logInUser(user);
   await searchText(page, "insulin");
   const texts = await readTexts(page, "#search");
-  assertKnownFailure(() => assert.deepEqual(texts, ["insulin is in the blue fridge"]));
+  assert.deepEqual(texts, ["insulin is in the blue fridge"]);
 });
 
-test("expected to fail: the first sync deletes the cached text of a message that was removed meanwhile", async () => {
+test("the first sync deletes the cached text of a message that was removed meanwhile", async () => {
   const [writer, reader] = await pages.registerUsers(0, 0);
   const roomId = await writer.createRoom("Ward", reader);
   const event = await writer.sendText(roomId, "patient diagnosis");
@@ -177,7 +177,28 @@ test("expected to fail: the first sync deletes the cached text of a message that
   await page.goto(page.link.url);
   await waitForBadge(page, "2");
   page.link.setUp(false);
-  await selectRoom(page, "Ward");
+  await page.locator("#room-list .room", { hasText: "Ward" }).click();
+  await page.locator("#timeline").waitFor({ state: "attached" });
   const texts = await readTexts(page);
-  assertKnownFailure(() => assert.ok(!texts.includes("patient diagnosis")));
+  assert.ok(!texts.includes("patient diagnosis"));
+});
+
+test("a room that changed while the page was closed is cached again without being opened", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Ward", reader);
+  const event = await writer.sendText(roomId, "patient diagnosis");
+  await writer.sendText(roomId, "ward plan");
+  const page = await pages.openRoom(reader, "Ward");
+  await findMessage(page, "ward plan").waitFor();
+  await clickButton(page, "All rooms");
+  await page.goto("about:blank");
+  await writer.callApi("PUT", `/rooms/${roomId}/redact/${event.event_id}/a`, {});
+  await writer.sendText(roomId, "new order");
+  await page.goto(page.link.url);
+  const readCache = () => page.evaluate(() => JSON.stringify(localStorage));
+  await waitUntil("the cache has the new message", async () => (await readCache()).includes("new order"));
+  assert.doesNotMatch(await readCache(), /patient diagnosis/);
+  page.link.setUp(false);
+  await selectRoom(page, "Ward");
+  assert.deepEqual(await readTexts(page), ["ward plan", "new order"]);
 });

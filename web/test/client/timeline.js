@@ -106,6 +106,22 @@ test("messages below the viewport stay unread, and the scroll position and the d
   await assertPosition(row, y);
 });
 
+test("a room that changed while the page was closed keeps its scroll position", async () => {
+  const [reader, writer] = await pages.registerUsers(0, 0);
+  const roomId = await reader.createRoom("Kept", writer);
+  await writer.sendNumbered(roomId, "old", 60);
+  const page = await pages.openRoom(reader, "Kept");
+  await page.getByText("↑ 60 unread messages").click();
+  await waitUntilOnScreen(page, "old 1.");
+  await clickButton(page, "All rooms");
+  await page.goto("about:blank");
+  await writer.sendNumbered(roomId, "new", 2);
+  await page.goto(page.link.url);
+  await waitForBadge(page, "62");
+  await selectRoom(page, "Kept");
+  await waitUntilOnScreen(page, "old 1.");
+});
+
 test("unread messages start after the user's last message from any device", async () => {
   const [reader, writer] = await pages.registerUsers(0, 0);
   const roomId = await reader.createRoom("Reply", writer);

@@ -36,6 +36,7 @@ test("pages follow an upgrade in a split, and keep drafts and concurrent message
   assert.equal(await memberPage.locator("textarea").inputValue(), "unfinished draft");
   await saveScreenshot(memberPage, "upgraded");
   await page.locator("#room-list .count").waitFor();
+  await page.locator(".predecessor").getByText("1 unread message").waitFor();
   await clickButton(page.locator(".predecessor"), "Open");
   await findMessage(page, "concurrent report").waitFor();
   assert.equal(await page.locator("textarea").count(), 0);
@@ -103,4 +104,22 @@ test("a queued reply and a running edit keep their message through an upgrade, a
   await clickButton(page.locator("#room header"), "All rooms");
   await page.locator("#room-list .room", { hasText: "Pumps" }).nth(1).waitFor({ state: "detached" });
   await page.locator("#room-list").getByText("earlier chat").waitFor();
+});
+
+test("a queued edit continues as a reply after an upgrade, and a copied ban says that it is one", async () => {
+  const [owner, member, bannedUser] = await pages.registerUsers(0, 0, 0);
+  const roomId = await createRoom(owner, { name: "Tanks", room_version: "12" }, member, bannedUser);
+  await owner.callApi("POST", `/rooms/${roomId}/ban`, { user_id: bannedUser.id });
+  const report = await member.sendText(roomId, "Two are empty");
+  const page = await pages.openRoom(member, "Tanks");
+  await page.route("**/send/**", (route) => route.abort());
+  await clickButton(findRow(page, report), "Edit");
+  await sendText(page, "Three are empty");
+  const upgrade = await owner.callApi("POST", `/rooms/${roomId}/upgrade`, { new_version: "org.dunmore.weft.2" });
+  await page.locator(".predecessor").waitFor();
+  await page.unrouteAll();
+  await findMessage(page, "Three are empty").getByText("Remove").waitFor();
+  await findMessage(page, "Three are empty").getByText("Two are empty").waitFor();
+  assert.deepEqual(await owner.readBodies(upgrade.replacement_room), ["Three are empty"]);
+  await page.locator("#timeline .notice", { hasText: "carried over the ban of" }).waitFor();
 });

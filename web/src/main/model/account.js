@@ -1,6 +1,6 @@
 /** @import { TextKey } from "../text/translate.js" */
 
-import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
+import { callApi, encodePath, fetchOptional, requireApiError, setRevocationHandler } from "./api.js";
 import { toText } from "./events.js";
 import { deleteAllFiles } from "./file-storage.js";
 import { InputError } from "./input-error.js";
@@ -78,13 +78,19 @@ export async function registerUser(username, password, token) {
 /** Deletes the login and the user's data from this device, whether or not the server answers. */
 export async function logOut() {
   const request = callApi("POST", "/logout", {});
+  deleteUserData();
+  endSession();
+  await request.catch(() => endSession("loggedOutLocally"));
+}
+
+function deleteUserData() {
   deleteValues("outbox", "upload", "draft", "accepted", "encrypted");
   deleteKeyStores();
   deleteAllFiles();
   history.replaceState(null, "", "/");
-  endSession();
-  await request.catch(() => endSession("loggedOutLocally"));
 }
+
+setRevocationHandler(deleteUserData);
 
 export async function fetchDisplayName() {
   return toText((await fetchOptional(encodePath`/profile/${ownUserId}`))?.displayname);

@@ -3,6 +3,13 @@ import { endSession, session } from "./storage.js";
 /** A request fails after this long without a byte of its response. A slow response that progresses never fails. */
 const DEFAULT_IDLE_TIMEOUT_MILLIS = 20_000;
 
+let handleRevocation = () => {};
+
+/** @param {() => void} handler called before the session ends because the user has changed the password elsewhere */
+export function setRevocationHandler(handler) {
+  handleRevocation = handler;
+}
+
 export class ApiError extends Error {
   /**
    * @param {number} status 0 if no response arrived
@@ -73,7 +80,9 @@ export async function callApi(method, path, body, options = {}) {
     clearTimeout(timer);
   }
   if (session && result.errcode === "M_UNKNOWN_TOKEN") {
-    endSession("sessionExpired");
+    const isRevoked = result["org.dunmore.weft.password_changed"] === true;
+    if (isRevoked) handleRevocation();
+    endSession(isRevoked ? "sessionRevoked" : "sessionExpired");
   }
   if (!response.ok) throw new ApiError(response.status, result);
   return result;

@@ -40,7 +40,8 @@ export function saveRoom(room) {
     lastArrival: room.unread.lastArrival,
     reactions: [...room.reactions.listsByTargetId],
     arrivalTimes: [...room.late.arrivalTimesById],
-    latePage: room.late.pageTokens.length === 0 ? room.late.page : undefined,
+    lastSyncedEventId: room.lastSyncedEventId,
+    ...room.late.createSnapshot(),
   });
 }
 
@@ -68,6 +69,8 @@ export function loadRooms() {
       room.late.arrivalTimesById = new Map(entry.arrivalTimes);
       room.reactions.listsByTargetId = new Map(entry.reactions);
       room.late.page = entry.latePage;
+      room.late.isDiscarded = entry.isLatePageDiscarded === true;
+      room.lastSyncedEventId = entry.lastSyncedEventId;
       return room;
     });
 }

@@ -45,6 +45,17 @@ export function cancelRelation(room) {
 }
 
 /**
+ * Returns `relation` for the replacement of its room. An edit cannot cross rooms, so it becomes a reply to its message.
+ * A thread stays in the old room.
+ * @param {DraftRelation | null | undefined} relation
+ * @returns {DraftRelation | null}
+ */
+export function convertForSuccessor(relation) {
+  if (!relation) return null;
+  return { eventId: relation.eventId, reply: { sender: relation.reply?.sender ?? ownUserId, threadId: "" } };
+}
+
+/**
  * Returns the draft of a new message, which a running edit has replaced in the composer.
  * @param {Room} room
  */

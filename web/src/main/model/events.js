@@ -27,6 +27,8 @@ export const TRANSACTION_ID_PROPERTY = "org.dunmore.weft.transaction_id";
 export const ENCRYPTED_CHAT_PROPERTY = "org.dunmore.weft.encrypted";
 /** The property of an encrypted message's plaintext that lists the members for whom its sender had no device. */
 export const KEYLESS_USERS_PROPERTY = "org.dunmore.weft.keyless_users";
+/** The property of an encrypted message's plaintext that lists, by user ID, the other members' devices that got its key. */
+export const KEY_DEVICES_PROPERTY = "org.dunmore.weft.key_devices";
 /** The types that count as unread. */
 export const MESSAGE_TYPES = ["m.room.message", ENCRYPTED_TYPE];
 /** The types that other clients show as part of the conversation. Each has a row, at least with a placeholder. */

@@ -5,7 +5,7 @@
 /** @import { Room } from "./room.js" */
 import { ApiError, callApi, createTransactionId, encodePath } from "./api.js";
 import { toEncryptionError, toUserIds } from "./crypto-library.js";
-import { ENCRYPTION_TYPE, KEYLESS_USERS_PROPERTY, toText } from "./events.js";
+import { ENCRYPTION_TYPE, KEY_DEVICES_PROPERTY, KEYLESS_USERS_PROPERTY, toText } from "./events.js";
 import { applyInbox, hasKeyStore, runWithKeys } from "./key-store.js";
 import { ownUserId, readValue, session, writeValue } from "./storage.js";
 import { Task } from "./task.js";
@@ -17,6 +17,8 @@ const RECIPIENT_CHECK_INTERVAL_MILLIS = 30_000;
 const NO_RECIPIENT_BODY = { errcode: NO_RECIPIENT_CODE, retry_after_ms: RECIPIENT_CHECK_INTERVAL_MILLIS };
 /** A message names at most this many members who cannot decrypt it. */
 const MAX_KEYLESS_USER_COUNT = 20;
+/** A message for more devices than this does not list them. */
+export const MAX_LISTED_DEVICE_COUNT = 20;
 
 /** Publishes this device's keys, receives room keys, and shares this device's room keys before it encrypts with them. */
 export class KeyExchange {
@@ -81,7 +83,7 @@ export class KeyExchange {
         callApi("GET", "/_weft/client/v1/boot"),
       ]);
       const userIds = await this.#loadRecipients(machine, library, room, memberEvents);
-      const keylessIds = (await claimKeys(machine, library, userIds)).slice(0, MAX_KEYLESS_USER_COUNT);
+      const deviceIdsByUser = await claimKeys(machine, library, userIds);
       const settings = createSettings(library, room);
       const roomId = new library.RoomId(room.id);
       if (readValue("boot", room.id) !== bootId) {
@@ -92,7 +94,7 @@ export class KeyExchange {
       for (const request of await machine.shareRoomKey(roomId, toUserIds(library, userIds), settings))
         await sendRequest(machine, library, request);
       this.#queriedRoomIds.add(room.id);
-      const plaintext = keylessIds.length > 0 ? { ...content, [KEYLESS_USERS_PROPERTY]: keylessIds } : content;
+      const plaintext = { ...content, ...describeRecipients(deviceIdsByUser) };
       return JSON.parse(await machine.encryptRoomEvent(roomId, type, JSON.stringify(plaintext)));
     });
   }
@@ -135,8 +137,8 @@ export class KeyExchange {
 }
 
 /**
- * Starts the missing Olm sessions, and returns the other users who would not get the room key. Throws ApiError if
- * there are other users, and none would get it.
+ * Starts the missing Olm sessions, and returns for each other user the devices that would get the room key. Throws
+ * ApiError if there are other users, and none would get it.
  * @param {OlmMachine} machine
  * @param {CryptoLibrary} library
  * @param {string[]} userIds
@@ -149,21 +151,41 @@ async function claimKeys(machine, library, userIds) {
     library,
     userIds.filter((userId) => userId !== ownUserId),
   );
-  const keylessIds = [];
+  /** @type {Map<string, string[]>} */
+  const deviceIdsByUser = new Map();
   for (const userId of otherUserIds) {
     const devices = await machine.getUserDevices(userId);
-    const hasDevice = devices
+    const deviceIds = devices
       .keys()
       .map(String)
-      .some((deviceId) => !requestedKeys[`${userId}`]?.[deviceId] || response.one_time_keys[`${userId}`]?.[deviceId]);
+      .filter((deviceId) => !requestedKeys[`${userId}`]?.[deviceId] || response.one_time_keys[`${userId}`]?.[deviceId]);
     // The object keeps the store's database open.
     devices.free();
-    if (!hasDevice) keylessIds.push(`${userId}`);
+    deviceIdsByUser.set(`${userId}`, deviceIds);
   }
-  // The library would skip a device with a failed claim for minutes, so it does not get this response.
-  if (keylessIds.length > 0 && keylessIds.length === otherUserIds.length) throw new ApiError(503, NO_RECIPIENT_BODY);
-  if (request) await machine.markRequestAsSent(request.id, request.type, JSON.stringify(response));
-  return keylessIds;
+  if (otherUserIds.length > 0 && [...deviceIdsByUser.values()].flat().length === 0)
+    throw new ApiError(503, NO_RECIPIENT_BODY);
+  // The library would omit a failed server or device from its claims for minutes, which looks like an existing session.
+  // It finds the failed devices only through the request's ID.
+  if (request)
+    await machine.markRequestAsSent(createTransactionId(), request.type, JSON.stringify({ ...response, failures: {} }));
+  return deviceIdsByUser;
+}
+
+/**
+ * Returns the properties of a plaintext from which its sender's pages tell who cannot read it.
+ * @param {Map<string, string[]>} deviceIdsByUser
+ */
+function describeRecipients(deviceIdsByUser) {
+  const entries = [...deviceIdsByUser];
+  const keylessIds = entries.filter(([, deviceIds]) => deviceIds.length === 0).map(([userId]) => userId);
+  const deviceCount = [...deviceIdsByUser.values()].flat().length;
+  return {
+    ...(keylessIds.length > 0 && { [KEYLESS_USERS_PROPERTY]: keylessIds.slice(0, MAX_KEYLESS_USER_COUNT) }),
+    ...(deviceCount <= MAX_LISTED_DEVICE_COUNT && {
+      [KEY_DEVICES_PROPERTY]: Object.fromEntries(entries.filter(([, deviceIds]) => deviceIds.length > 0)),
+    }),
+  };
 }
 
 /** @param {Room} room */

@@ -23,7 +23,12 @@ export class LateMessages {
   pageTokens = [];
   /** @type {string[]} the entries of `page` that are on the screen */
   visibleIds = [];
+  /** Whether `page` was discarded, and is to be loaded again for use without a connection. */
+  isDiscarded = false;
+  /** Whether the sync has skipped events since `page` was requested. */
+  mayMissRedactions = false;
   listTask = new Task(LIST_INTERVAL_MILLIS);
+  #gapCount = 0;
   #nextPrefetchMillis = 0;
   #labelTask = new Task();
   #room;
@@ -35,6 +40,32 @@ export class LateMessages {
 
   markStale() {
     this.listTask.isStale = true;
+  }
+
+  /** Call it when the sync has skipped events. Their redactions may remove any text of the list. */
+  markGap() {
+    this.#gapCount++;
+    this.mayMissRedactions = true;
+  }
+
+  needsReload() {
+    return this.isDiscarded || (this.mayMissRedactions && Boolean(this.page?.events.length));
+  }
+
+  /** Returns the first page, for the cache. */
+  createSnapshot() {
+    return {
+      latePage: this.pageTokens.length === 0 && !this.mayMissRedactions ? this.page : undefined,
+      isLatePageDiscarded: this.needsReload(),
+    };
+  }
+
+  discardPage() {
+    this.isDiscarded = this.needsReload();
+    this.page = undefined;
+    this.mayMissRedactions = false;
+    this.#nextPrefetchMillis = 0;
+    this.markStale();
   }
 
   /** @param {MatrixEvent[]} events */
@@ -63,6 +94,7 @@ export class LateMessages {
     if (!isVisible && performance.now() < this.#nextPrefetchMillis) return;
     this.listTask.startIfStale(async () => {
       const { pageTokens } = this;
+      const gapCount = this.#gapCount;
       const path = encodePath`/_weft/client/v1/rooms/${this.#room.id}/late?include_events=true&limit=${PAGE_SIZE}`;
       /** @type {{event: MatrixEvent, received_ts: number}[]} */
       let entries;
@@ -76,6 +108,9 @@ export class LateMessages {
       } while (entries.length === 0 && token);
       if (pageTokens !== this.pageTokens) return;
       this.#nextPrefetchMillis = performance.now() + entries.length * PREFETCH_MILLIS_PER_ENTRY;
+      this.isDiscarded = false;
+      this.mayMissRedactions = gapCount !== this.#gapCount;
+      this.#room.isDirty = true;
       this.page = {
         events: entries.map((entry) => entry.event),
         arrivalTimes: entries.map((entry) => entry.received_ts),

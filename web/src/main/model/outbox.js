@@ -3,7 +3,7 @@
 /** @import { KeyExchange } from "./key-exchange.js" */
 import { ApiError, callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { createTextContent } from "./draft-relation.js";
+import { convertForSuccessor, createTextContent } from "./draft-relation.js";
 import {
   ENCRYPTED_TYPE,
   getArrivalIndex,
@@ -95,7 +95,7 @@ export class Outbox {
   }
 
   /**
-   * Queues each message that an upgraded room has refused for its replacement, unless it changes an old message
+   * Queues each message that an upgraded room has refused for its replacement, unless it is a reaction
    * or would lose its encryption.
    * @param {(room: Room) => Room | undefined} findSuccessor
    */
@@ -104,8 +104,15 @@ export class Outbox {
       const room = this.#rooms.get(message.roomId);
       const successor = room && findSuccessor(room);
       const roomId = room?.isEncrypted() && !successor?.isEncrypted() ? undefined : successor?.id;
-      if (roomId && !message.reactionTargetId && !message.relation?.edit)
-        this.#updateMessage(message, { roomId, failure: undefined, isRefused: false, firstAttempt: undefined });
+      const relation = convertForSuccessor(message.relation);
+      if (roomId && !message.reactionTargetId)
+        this.#updateMessage(message, {
+          roomId,
+          relation,
+          failure: undefined,
+          isRefused: false,
+          firstAttempt: undefined,
+        });
     }
   }
 

@@ -12,8 +12,8 @@ const MAX_EVENT_COUNT = 50;
 
 /** Polls how many other users have read the messages on the screen. */
 export class Readers {
-  /** @type {Map<string, number>} by the ID of a message's current version */
-  #countsByEventId = new Map();
+  /** @type {Map<string, {count: number, userIds: string[]}>} by the ID of a message's current version */
+  #readersByEventId = new Map();
   #task = new Task(INTERVAL_MILLIS);
   #room;
 
@@ -24,10 +24,21 @@ export class Readers {
 
   /** @param {MatrixEvent} event */
   getCount(event) {
-    return this.#countsByEventId.get(getCurrentVersion(event).event_id);
+    return this.#readersByEventId.get(getCurrentVersion(event).event_id)?.count;
   }
 
-  startRequest() {
+  /**
+   * Returns whether the user is known not to have read `event`.
+   * @param {MatrixEvent} event
+   * @param {string} userId
+   */
+  isUnreadBy(event, userId) {
+    const readers = this.#readersByEventId.get(getCurrentVersion(event).event_id);
+    return readers !== undefined && readers.count === readers.userIds.length && !readers.userIds.includes(userId);
+  }
+
+  /** @param {number} maxNameCount for each message */
+  startRequest(maxNameCount) {
     const { timeline, id, joinedCount } = this.#room;
     const events = timeline.events
       .filter((event) => isMessage(event) && timeline.visibleIds.includes(event.event_id))
@@ -35,12 +46,12 @@ export class Readers {
     // The arrival indexes of a stale window may predate a restore of the server.
     if (events.length === 0 || joinedCount < 2 || !timeline.isCurrent()) return;
     this.#task.startIfDue(async () => {
-      const results = await fetchReaders(id, events, 1);
-      for (const [index, { count }] of results.entries())
-        this.#countsByEventId.set(getCurrentVersion(events[index]).event_id, count);
+      const results = await fetchReaders(id, events, maxNameCount);
+      for (const [index, readers] of results.entries())
+        this.#readersByEventId.set(getCurrentVersion(events[index]).event_id, readers);
       const usedIds = new Set(timeline.events.map((event) => getCurrentVersion(event).event_id));
-      for (const eventId of this.#countsByEventId.keys())
-        if (!usedIds.has(eventId)) this.#countsByEventId.delete(eventId);
+      for (const eventId of this.#readersByEventId.keys())
+        if (!usedIds.has(eventId)) this.#readersByEventId.delete(eventId);
     });
   }
 }

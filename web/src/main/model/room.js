@@ -2,6 +2,7 @@
 /** @import { MatrixEvent } from "./events.js" */
 import { callApi, encodePath } from "./api.js";
 import { notifyChange } from "./changes.js";
+import { EndedLogins } from "./ended-logins.js";
 import { ENCRYPTED_CHAT_PROPERTY, getArrivalIndex, MEMBER_TYPE, POWER_TYPE, SEAL_TYPE, toText } from "./events.js";
 import { LateMessages } from "./late.js";
 import { ModerationHistory } from "./moderation.js";
@@ -40,6 +41,8 @@ export class Room {
   reactions = new Reactions(this);
   /** @type {Readers} */
   readers = new Readers(this);
+  /** @type {EndedLogins} */
+  endedLogins = new EndedLogins(this);
   membersTask = new Task();
   /** Both counts are 0 until a sync has the room. */
   joinedCount = 0;
@@ -56,6 +59,8 @@ export class Room {
   memberBeforeInvite;
   /** Whether the room came from the cache or predates a restore of the server, and no sync has confirmed it yet. */
   isFromCache = false;
+  /** @type {string | undefined} the last timeline event that a sync has delivered */
+  lastSyncedEventId;
   /** Whether the room may differ from its entry in the cache. */
   isDirty = false;
   #wasEncrypted;
@@ -172,6 +177,7 @@ export class Room {
       this.unread = new UnreadTracker(this);
       this.network = Object.assign(new RoomNetwork(this), { cachedHolders: this.network.createSnapshot() });
       this.moderation = new ModerationHistory(this);
+      this.endedLogins.markStale();
       this.isFromCache = false;
     }
     this.isDirty = true;
@@ -188,6 +194,12 @@ export class Room {
       this.late.markStale();
       this.unread.markStale();
     }
+    const lastEventId = events.at(-1)?.event_id;
+    if (followsGap && !(lastEventId && lastEventId === this.lastSyncedEventId)) {
+      this.timeline.markGap();
+      this.late.markGap();
+    }
+    this.lastSyncedEventId = lastEventId ?? this.lastSyncedEventId;
     this.membersTask.isStale ||= followsGap;
     this.state.applyEvents(stateEvents);
     if (this.state.isEncrypted()) this.markEncrypted();

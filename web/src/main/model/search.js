@@ -36,7 +36,14 @@ export class Search {
     this.hasMorePeople = response.limited;
   }
 
+  /** Loads the next results. It skips the pages that have only outdated versions of edited messages. */
   async loadPage() {
+    const resultCount = this.results.length;
+    do await this.#loadMatches();
+    while (this.nextToken && this.results.length === resultCount);
+  }
+
+  async #loadMatches() {
     const criteria = { search_term: this.term, keys: ["content.body"], filter: { limit: PAGE_LENGTH } };
     const response = await callApi("POST", encodePath`/search?next_batch=${this.nextToken}`, {
       search_categories: { room_events: criteria },

@@ -1,3 +1,4 @@
+/** @import { MatrixEvent } from "./events.js" */
 /** @import { Recording } from "./recording.js" */
 /** @import { Section } from "./room.js" */
 /** @import { Search } from "./search.js" */
@@ -9,7 +10,7 @@ import { Decryption } from "./decryption.js";
 import { DirectChats } from "./direct-chats.js";
 import { FileRequests } from "./file-requests.js";
 import { Joins } from "./joins.js";
-import { KeyExchange } from "./key-exchange.js";
+import { KeyExchange, MAX_LISTED_DEVICE_COUNT } from "./key-exchange.js";
 import { hasKeyStore } from "./key-store.js";
 import { Outbox } from "./outbox.js";
 import { getTargetId } from "./relations.js";
@@ -153,7 +154,9 @@ class Store {
     this.outbox.startRequests((message) => this.uploads.isDelaying(message));
     for (const room of this.rooms.values()) room.unread.sendPendingReceipt();
     const room = this.getOpenRoom();
+    this.#discardUncheckedTexts();
     if (!document.hidden && this.hasSynced && !this.sync.failure) this.badges.startRequest(room?.id);
+    if (this.hasSynced && !this.sync.failure && !this.sync.isCatchingUp) this.#startCacheRequest();
     if (!room || document.hidden) return;
     room.isDirty = true;
     if (room.isFromCache || this.sync.failure?.status === 0) return;
@@ -165,14 +168,14 @@ class Store {
     room.network.startRequests();
     if (!isRoomCovered && ["chat", "late"].includes(this.panel)) {
       const { visibleIds } = this.panel === "late" ? room.late : room.timeline;
-      const visibleEvents = shownEvents
-        .filter((event) => visibleIds.includes(event.event_id))
-        .map((event) => this.decryption.getPlainEvent(room.id, event));
-      room.unread.recordViewport(visibleEvents, this.panel === "chat");
+      room.unread.recordViewport(this.#listVisibleEvents(room, shownEvents, visibleIds), this.panel === "chat");
     }
     if (this.panel === "chat") {
       room.late.startLabelRequest();
-      room.readers.startRequest();
+      const events = this.#listVisibleEvents(room, shownEvents, room.timeline.visibleIds);
+      if (room.timeline.isCurrent()) room.endedLogins.startRequest(events);
+      const needsNames = events.some((event) => room.endedLogins.listUsers(event).length > 0);
+      room.readers.startRequest(needsNames ? MAX_LISTED_DEVICE_COUNT + 1 : 1);
       room.moderation.startTargetRequest();
       room.moderation.startLineageRequest();
     }
@@ -180,6 +183,41 @@ class Store {
     // The list is also loaded in advance, once the room is idle, so that it can be read without a connection.
     const isIdle = room.timeline.isCurrent() && room.network.status?.pending_event_count === 0;
     if (this.panel === "late" || isIdle) room.late.startListRequest(this.panel === "late");
+  }
+
+  /**
+   * Returns the decrypted form of those `events` that are on the screen.
+   * @param {Room} room
+   * @param {MatrixEvent[]} events
+   * @param {string[]} visibleIds
+   */
+  #listVisibleEvents(room, events, visibleIds) {
+    return events
+      .filter((event) => visibleIds.includes(event.event_id))
+      .map((event) => this.decryption.getPlainEvent(room.id, event));
+  }
+
+  /** Deletes the texts whose redactions the sync may have skipped. The open room keeps them until they are loaded again. */
+  #discardUncheckedTexts() {
+    for (const room of this.rooms.values()) {
+      if (room === this.getOpenRoom()) continue;
+      if (room.timeline.mayMissRedactions) room.timeline.discardWindow();
+      if (room.late.mayMissRedactions) room.late.discardPage();
+    }
+  }
+
+  /** Loads the discarded and the unchecked texts again, one list at a time. */
+  #startCacheRequest() {
+    const rooms = [...this.rooms.values()].filter((room) => !room.isFromCache && room.section !== "invite");
+    /** @param {Room} room */
+    const isLoading = ({ timeline, late }) => timeline.loadTask.isRunning || late.listTask.isRunning;
+    if (rooms.some(isLoading)) return;
+    for (const room of rooms) {
+      const { timeline, late } = room;
+      if (timeline.needsReload() && timeline.loadTask.error?.isTemporary() !== false) timeline.startReload();
+      else if (late.needsReload() && room.section === "join") late.startListRequest(false);
+      if (isLoading(room)) return;
+    }
   }
 
   /** An invite counts, because its sender's messages wait for this device's keys. */
@@ -200,7 +238,10 @@ class Store {
   /** @param {Record<string, any>} response */
   #applySync(response) {
     this.keyExchange.saveSync(response, !this.hasSynced);
-    if (response.device_lists?.changed?.length > 0) this.outbox.retryKeylessMessages();
+    if (response.device_lists?.changed?.length > 0) {
+      this.outbox.retryKeylessMessages();
+      for (const room of this.rooms.values()) room.endedLogins.markStale(response.device_lists.changed);
+    }
     const unconfirmedCount = this.#listUnconfirmedRooms().length;
     for (const section of /** @type {Section[]} */ (["leave", "invite", "join"])) {
       for (const [roomId, update] of Object.entries(response.rooms?.[section] ?? {})) {
@@ -217,6 +258,7 @@ class Store {
       }
     }
     this.hasSynced = true;
+    this.#discardUncheckedTexts();
   }
 
   /**

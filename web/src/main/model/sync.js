@@ -21,6 +21,8 @@ const FILTER = JSON.stringify({
 export class SyncLoop {
   /** @type {import("./api.js").ApiError | undefined} why the last request failed */
   failure;
+  /** Whether the last response was part of a catch-up. */
+  isCatchingUp = false;
   #controller = new AbortController();
 
   /**
@@ -40,7 +42,8 @@ export class SyncLoop {
           continue;
         }
         applyResponse(response);
-        if (since && isCatchingUp(response)) pauseMillis = CATCH_UP_PAUSE_MILLIS;
+        this.isCatchingUp = since !== "" && isCatchingUp(response);
+        if (this.isCatchingUp) pauseMillis = CATCH_UP_PAUSE_MILLIS;
         since = response.next_batch;
         this.failure = undefined;
       } catch (error) {

@@ -43,8 +43,14 @@ export class Timeline {
   visibleIds = [];
   /** @type {string | undefined} the event to show next; empty for the newest */
   jumpTarget;
+  /** Whether the sync has skipped events since the window was loaded. Their redactions may remove any of its texts. */
+  mayMissRedactions = false;
+  /** Whether the window was discarded, and is to be loaded again for use without a connection. */
+  isDiscarded = false;
   loadTask = new Task();
   #isStale = true;
+  /** Whether the sync has skipped events during the running request. */
+  #hasConcurrentGap = false;
   #nextReloadMillis = 0;
   /** Of all live events. One that has no row, or has left the window, still orders its descendants. */
   #maxLiveTimestamp = 0;
@@ -61,6 +67,11 @@ export class Timeline {
 
   markStale() {
     this.#isStale = true;
+  }
+
+  /** Call it when the sync has skipped events. */
+  markGap() {
+    this.mayMissRedactions = this.#hasConcurrentGap = true;
   }
 
   isCurrent() {
@@ -109,8 +120,8 @@ export class Timeline {
     const target = this.jumpTarget;
     if (target !== undefined) {
       this.#startLoad(() => this.#loadJumpTarget(target));
-    } else if (this.#isStale && performance.now() >= this.#nextReloadMillis) {
-      this.#startLoad(() => this.#reloadWindow());
+    } else if (this.#isStale && (this.isDiscarded || performance.now() >= this.#nextReloadMillis)) {
+      this.startReload();
     } else if (this.edges.f && this.#isNearViewport(this.events.slice(-PREFETCH_DISTANCE))) {
       this.#startLoad(() => this.#loadPage("f"));
     } else if (this.edges.b && this.#isNearViewport(this.events.slice(0, PREFETCH_DISTANCE))) {
@@ -118,14 +129,38 @@ export class Timeline {
     }
   }
 
+  /** Deletes the events, and keeps the scroll position. */
+  discardWindow() {
+    Object.assign(this, this.#createDiscardedWindow(), { mayMissRedactions: false });
+    this.#isStale = true;
+  }
+
+  needsReload() {
+    return this.isDiscarded || (this.mayMissRedactions && this.events.length > 0);
+  }
+
+  startReload() {
+    this.#startLoad(() => this.#reloadWindow());
+  }
+
   /** Returns the page around the viewport, for the cache. */
   createSnapshot() {
+    if (this.mayMissRedactions || this.isDiscarded) return this.#createDiscardedWindow();
     const anchorIndex = this.anchor ? this.findIndex(this.anchor.eventId) : this.events.length;
     const endIndex = Math.min(this.events.length, Math.max(PAGE_SIZE, anchorIndex + PAGE_SIZE / 2));
     return {
       events: this.events.slice(0, endIndex).slice(-PAGE_SIZE),
       anchor: this.anchor,
       edges: { b: {}, f: this.edges.f || endIndex < this.events.length ? {} : null },
+    };
+  }
+
+  #createDiscardedWindow() {
+    return {
+      events: /** @type {MatrixEvent[]} */ ([]),
+      anchor: this.anchor,
+      edges: { b: {}, f: this.anchor ? {} : null },
+      isDiscarded: this.needsReload(),
     };
   }
 
@@ -172,6 +207,7 @@ export class Timeline {
     this.loadTask.startIfDue(async () => {
       const wasStale = this.#isStale;
       this.#concurrentBatches = [];
+      this.#hasConcurrentGap = false;
       try {
         await load();
       } catch (error) {
@@ -191,27 +227,36 @@ export class Timeline {
     const window = await this.#fetchWindow(eventId);
     const isRequested = this.jumpTarget === eventId;
     if (isRequested) this.jumpTarget = undefined;
-    if (isRequested && window) Object.assign(this, window, { anchor: createAnchor(eventId) });
+    if (isRequested && window) this.#replaceWindow(window, createAnchor(eventId));
     else this.#isStale ||= wasStale;
   }
 
   /** Replaces the window with the one around the viewport. The old events stay on the screen until then. */
   async #reloadWindow() {
     this.#isStale = false;
+    const startAnchorId = this.anchor?.eventId;
     const anchorIndex = this.anchor ? this.findIndex(this.anchor.eventId) : -1;
     // A seal may have hidden the anchor's event. Earlier events are then tried, at doubling distances.
     let window;
     let centerId = "";
     for (let distance = 0; !window; distance = 2 * distance + 1) {
-      centerId = this.events[anchorIndex - distance]?.event_id ?? "";
+      centerId = (distance === 0 ? startAnchorId : this.events[anchorIndex - distance]?.event_id) ?? "";
       window = await this.#fetchWindow(centerId);
     }
     const anchorId = this.anchor?.eventId;
     const coversViewport = anchorId ? window.events.some((event) => event.event_id === anchorId) : !window.edges.f;
-    if (coversViewport) Object.assign(this, window);
-    else if (anchorId === this.events[anchorIndex]?.event_id)
-      Object.assign(this, window, { anchor: createAnchor(centerId) });
+    if (coversViewport) this.#replaceWindow(window, this.anchor);
+    else if (anchorId === startAnchorId) this.#replaceWindow(window, createAnchor(centerId));
     else this.#isStale = true;
+  }
+
+  /**
+   * @param {Pick<Timeline, "events" | "edges">} window
+   * @param {Anchor | null} anchor
+   */
+  #replaceWindow(window, anchor) {
+    Object.assign(this, window, { anchor, isDiscarded: false, mayMissRedactions: this.#hasConcurrentGap });
+    this.#room.isDirty = true;
   }
 
   /**

@@ -1,6 +1,6 @@
 /** @import { MatrixEvent } from "./events.js" */
 /** @import { Room } from "./room.js" */
-import { callApi, encodePath } from "./api.js";
+import { callApi, encodePath, requireApiError } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { getArrivalIndex, isMessage, isRedacted, MESSAGE_TYPES } from "./events.js";
 import { isEdit } from "./relations.js";
@@ -140,9 +140,20 @@ export class UnreadTracker {
     this.#receiptTask.startIfDue(async () => {
       const path = encodePath`/rooms/${this.#room.id}/receipt/${type}/${eventId}`;
       // The receipt may be delayed. It must not cover later arrivals that precede its event in the history.
-      await callApi("POST", path, { "org.dunmore.weft.arrival_order": true });
+      await callApi("POST", path, { "org.dunmore.weft.arrival_order": true }).catch((error) => {
+        if (requireApiError(error).isTemporary()) throw error;
+        if (type === "m.read.private") this.#cancelReceipts();
+      });
       this.#pendingReceipts = this.#pendingReceipts.filter((other) => other !== receipt);
     });
+  }
+
+  /** Without a refused private receipt, a public one would cover skipped messages. So those become unread again. */
+  #cancelReceipts() {
+    this.#pendingReceipts = [];
+    this.#readIndex = -1;
+    this.#hasAllMessages = false;
+    this.markStale();
   }
 
   /** @param {MatrixEvent} event */

@@ -1,7 +1,7 @@
 /** @import { Room } from "./room.js" */
 import { callApi, encodePath } from "./api.js";
+import { convertForSuccessor } from "./draft-relation.js";
 import { toText } from "./events.js";
-import { ownUserId } from "./storage.js";
 
 export const TOMBSTONE_TYPE = "m.room.tombstone";
 const CREATE_TYPE = "m.room.create";
@@ -49,14 +49,8 @@ export class Upgrades {
     this.#watchedRoom = successor ? undefined : openRoom;
     if (!successor || !isNew) return undefined;
     if (openRoom.isEncrypted()) successor.markEncrypted();
-    const relation = openRoom.draftRelation;
-    // An edit cannot cross rooms, so it becomes a reply to its message. A thread stays in the old room.
-    const reply = relation && {
-      eventId: relation.eventId,
-      reply: { sender: relation.reply?.sender ?? ownUserId, threadId: "" },
-    };
     const text = [successor.draftText, openRoom.getUnsentText()].filter(Boolean).join("\n");
-    successor.setDraft(text, successor.draftRelation ?? reply);
+    successor.setDraft(text, successor.draftRelation ?? convertForSuccessor(openRoom.draftRelation));
     openRoom.setDraft("", null);
     return successor;
   }

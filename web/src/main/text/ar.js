@@ -27,6 +27,8 @@ export const ARABIC = {
   currentPassword: "كلمة المرور الحالية",
   newPassword: "كلمة المرور الجديدة",
   changePassword: "تغيير كلمة المرور",
+  passwordChangeDeletesData:
+    "يؤدي التغيير إلى تسجيل الخروج من أجهزتك الأخرى وحذف مسوداتها ورسائلها غير المرسلة ومفاتيح التشفير فيها.",
   passwordChanged: "تم تغيير كلمة المرور وتسجيل الخروج من أجهزتك الأخرى.",
   alerts: "التنبيهات",
   alertsHint: "تنبّهك هذه الصفحة ما دامت مفتوحة في الخلفية. قد يوقفها الهاتف لتوفير الطاقة، فتتوقف التنبيهات.",
@@ -37,6 +39,7 @@ export const ARABIC = {
   enableSound: "تشغيل الصوت",
   disableSound: "كتم الصوت",
   confirmLogout: "هل تريد تسجيل الخروج وحذف مسوداتك ورسائلك غير المرسلة؟",
+  sessionRevoked: "تم تغيير كلمة المرور من جهاز آخر. حُذفت من هذا الجهاز مسوداتك ورسائلك غير المرسلة ومفاتيح التشفير.",
   sessionExpired: "انتهت جلستك. سجّل الدخول مجددًا؛ رسائلك غير المرسلة محفوظة.",
   loggedOutLocally: "حُذف تسجيل دخولك من هذا الجهاز. لم يستجب الخادم، فقد يبقى الجهاز في قائمة أجهزتك.",
 
@@ -158,6 +161,7 @@ export const ARABIC = {
   noticeDeclined: "رفض {user} الدعوة",
   noticeWithdrew: "سحب {user} دعوة {target}",
   noticeKicked: "أخرج {user} المستخدم {target}",
+  noticeBanCopied: "نقل {user} حظر {target} عند ترقية الغرفة",
   noticeBanned: "حظر {user} المستخدم {target}",
   noticeUnbanned: "رفع {user} الحظر عن {target}",
   noticeSealed: "حجب {user} رسائل {target}",
@@ -328,6 +332,7 @@ export const ARABIC = {
   fileNotEncrypted: "رُفع هذا الملف قبل تشفير الغرفة. أرفقه مجددًا.",
   noRecipientKeys:
     "لا يستطيع أحد غيرك فك تشفيرها بعد. يجب أن يفتح الطرف الآخر Weft وأن تصل مفاتيحه إلى خادمك. عندها ترسلها هذه الصفحة إن كانت مفتوحة.",
+  recipientsLoggedOut: "لا يمكن أن يقرأها {users} من دون مفاتيح جلسة انتهت",
   recipientsLackKeys: "لا يمكن أن يقرأها {users}: لم تكن هناك مفاتيح تشفير عند إرسالها",
   keysUnreachable: "يتعذّر الوصول إلى خادم {user}، وليس لدى خادمك أي من مفاتيحه. أعد المحاولة عند عودة الاتصال.",
   encryptionFailed: "التشفير لا يعمل في هذا المتصفح حاليًا. أفرغ بعض المساحة أو غادر وضع التصفح الخاص أو حدّث المتصفح.",

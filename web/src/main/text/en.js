@@ -24,6 +24,8 @@ export const ENGLISH = {
   currentPassword: "Current password",
   newPassword: "New password",
   changePassword: "Change password",
+  passwordChangeDeletesData:
+    "A change logs out your other devices, and deletes their drafts, unsent messages and encryption keys.",
   passwordChanged: "Your password is changed, and your other devices are logged out.",
   alerts: "Alerts",
   alertsHint:
@@ -36,6 +38,8 @@ export const ENGLISH = {
   enableSound: "Turn sound on",
   disableSound: "Turn sound off",
   confirmLogout: "Log out and delete your unsent messages and drafts?",
+  sessionRevoked:
+    "Your password was changed on another device. Your drafts, unsent messages and encryption keys were deleted here.",
   sessionExpired: "Your login has ended. Log in again; your unsent messages are kept.",
   loggedOutLocally: "This device has forgotten your login. The server did not answer, so it may still list the device.",
 
@@ -153,6 +157,7 @@ export const ENGLISH = {
   noticeDeclined: "{user} declined the invite",
   noticeWithdrew: "{user} withdrew the invite of {target}",
   noticeKicked: "{user} removed {target}",
+  noticeBanCopied: "{user} carried over the ban of {target} in a room upgrade",
   noticeBanned: "{user} banned {target}",
   noticeUnbanned: "{user} unbanned {target}",
   noticeSealed: "{user} sealed {target}",
@@ -330,6 +335,7 @@ export const ENGLISH = {
   fileNotEncrypted: "This file was uploaded before the room was encrypted. Attach it again.",
   noRecipientKeys:
     "Nobody else can decrypt this yet. The other person must open Weft, and their keys must reach your server. This page then sends it, if it is open.",
+  recipientsLoggedOut: "Cannot be read by {users} without the keys of a login that has ended",
   recipientsLackKeys: "Cannot be read by {users}: no encryption keys when it was sent",
   keysUnreachable:
     "The server of {user} is unreachable, and your server has none of their keys. Try again when the link is back.",

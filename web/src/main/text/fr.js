@@ -27,6 +27,8 @@ export const FRENCH = {
   currentPassword: "Mot de passe actuel",
   newPassword: "Nouveau mot de passe",
   changePassword: "Changer le mot de passe",
+  passwordChangeDeletesData:
+    "Un changement déconnecte vos autres appareils et supprime leurs brouillons, messages non envoyés et clés de chiffrement.",
   passwordChanged: "Votre mot de passe est changé et vos autres appareils sont déconnectés.",
   alerts: "Alertes",
   alertsHint:
@@ -40,6 +42,8 @@ export const FRENCH = {
   enableSound: "Activer le son",
   disableSound: "Couper le son",
   confirmLogout: "Se déconnecter et supprimer vos brouillons et vos messages non envoyés ?",
+  sessionRevoked:
+    "Votre mot de passe a été changé sur un autre appareil. Vos brouillons, messages non envoyés et clés de chiffrement ont été supprimés ici.",
   sessionExpired: "Votre session a pris fin. Reconnectez-vous ; vos messages non envoyés sont conservés.",
   loggedOutLocally:
     "Cet appareil a oublié votre session. Le serveur n’a pas répondu et peut encore le compter parmi vos appareils.",
@@ -165,6 +169,7 @@ export const FRENCH = {
   noticeDeclined: "{user} a refusé l’invitation",
   noticeWithdrew: "{user} a retiré l’invitation de {target}",
   noticeKicked: "{user} a expulsé {target}",
+  noticeBanCopied: "{user} a reporté le bannissement de {target} lors d’une mise à niveau du salon",
   noticeBanned: "{user} a banni {target}",
   noticeUnbanned: "{user} a levé le bannissement de {target}",
   noticeSealed: "{user} a masqué {target}",
@@ -353,6 +358,7 @@ export const FRENCH = {
   fileNotEncrypted: "Ce fichier a été téléversé avant le chiffrement du salon. Joignez-le de nouveau.",
   noRecipientKeys:
     "Personne d’autre ne peut encore le déchiffrer. L’autre personne doit ouvrir Weft, et ses clés doivent parvenir à votre serveur. Cette page l’enverra alors, si elle est ouverte.",
+  recipientsLoggedOut: "Illisible pour {users} sans les clés d’une session qui a pris fin",
   recipientsLackKeys: "Illisible pour {users} : aucune clé de chiffrement lors de l’envoi",
   keysUnreachable:
     "Le serveur de {user} est injoignable, et le vôtre n’a aucune de ses clés. Réessayez au retour de la liaison.",

@@ -33,6 +33,7 @@ export function AccountSettings() {
         autocomplete: "new-password",
         required: true,
       }),
+      h("p", { class: "detail" }, getText("passwordChangeDeletesData")),
     ),
     h(Button, { label: "logOut", action: confirmLogout }),
   );

@@ -36,7 +36,7 @@ import { getRoomTitle } from "./room-list.js";
  * @property {FileRequest | undefined} fileRequest
  * @property {ReactionList | undefined} reactions
  *
- * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, isUnencrypted: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
+ * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, loggedOutUsers: string, isUnencrypted: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
  */
 
 const MemoizedMessage = memoizeComponent(Message);
@@ -62,6 +62,10 @@ export function renderMessage(room, storedEvent, delivery) {
     canSend: room.section === "join" && !getSuccessorId(room),
     isUnencrypted: room.isEncrypted() && !event.decryptionState,
     reactions: room.reactions.listsByTargetId.get(event.event_id),
+    loggedOutUsers: room.endedLogins
+      .listUsers(event)
+      .filter((userId) => room.readers.isUnreadBy(event, userId))
+      .join(getText("listSeparator")),
     isMarked: event.event_id === store.markedEventId,
     dayOfMonth: new Date().getDate(),
     ...delivery,
@@ -100,6 +104,7 @@ function Message(props) {
         props.isUnencrypted && renderLabel("warning", getText("notEncrypted")),
         renderHolders(event, props),
         isOwn && renderKeylessUsers(event),
+        props.loggedOutUsers && renderLabel("error", getText("recipientsLoggedOut", { users: props.loggedOutUsers })),
         props.readerCount ? renderReaderButton(room, event, props.readerCount) : null,
         h(
           "div",

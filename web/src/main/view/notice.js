@@ -40,7 +40,7 @@ function selectTextKey({ type, sender, state_key: target, content, unsigned }) {
     case "invite":
       return "noticeInvited";
     case "ban":
-      return "noticeBanned";
+      return content["org.dunmore.weft.copy_of"] ? "noticeBanCopied" : "noticeBanned";
     case "leave":
       if (previousMembership === "invite") return sender === target ? "noticeDeclined" : "noticeWithdrew";
       if (sender === target) return "noticeLeft";

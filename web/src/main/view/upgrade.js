@@ -58,14 +58,22 @@ export function renderPredecessorLinks(room) {
   const roomIds = new Set([getPredecessorId(room), ...store.upgrades.listPredecessors(room).map(({ id }) => id)]);
   return [...roomIds]
     .filter(Boolean)
-    .map((roomId) =>
+    .map((roomId) => ({ roomId, count: countUnreadMessages(roomId) }))
+    .map(({ roomId, count }) =>
       h(
         "div",
         { key: roomId, class: "banner chat-link predecessor" },
         getText("roomHasPredecessor"),
+        count > 0 && h("span", { class: "label warning" }, getText("unreadMessages", { count })),
         renderRoomButton(room, roomId, "m.room.create"),
       ),
     );
+}
+
+/** @param {string} roomId */
+function countUnreadMessages(roomId) {
+  const room = store.rooms.get(roomId);
+  return room?.section === "join" ? room.unread.count : 0;
 }
 
 /**

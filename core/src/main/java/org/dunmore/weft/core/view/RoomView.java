@@ -267,9 +267,15 @@ public final class RoomView {
         return true;
     }
 
-    boolean isVoid(StoredEvent event) {
+    public boolean isVoid(StoredEvent event) {
         updateState();
         return seals.isVoid(event, event.getSender());
+    }
+
+    /** Returns whether a seal voids {@code event}, or did so until it was lifted or replaced. */
+    public boolean wasVoid(StoredEvent event) {
+        updateState();
+        return seals.wasVoid(event);
     }
 
     /** See {@link Seals#hasCoveringSeal}. */

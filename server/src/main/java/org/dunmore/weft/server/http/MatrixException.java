@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.http;
 
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -10,6 +11,7 @@ public final class MatrixException extends RuntimeException {
     private final int status;
     private final String errorCode;
     private final long retryAfterMillis;
+    private @Nullable String flagName;
 
     public MatrixException(int status, String errorCode, String message) {
         this(status, errorCode, message, 0);
@@ -54,6 +56,12 @@ public final class MatrixException extends RuntimeException {
         return new MatrixException(429, "M_LIMIT_EXCEEDED", message, retryAfterMillis);
     }
 
+    /** Adds the property {@code name} with the value true to the error object, and returns this exception. */
+    public MatrixException withFlag(String name) {
+        flagName = name;
+        return this;
+    }
+
     public String getErrorCode() {
         return errorCode;
     }
@@ -61,6 +69,9 @@ public final class MatrixException extends RuntimeException {
     public Response toResponse() {
         ObjectNode error =
                 JsonNodeFactory.instance.objectNode().put("errcode", errorCode).put("error", getMessage());
+        if (flagName != null) {
+            error.put(flagName, true);
+        }
         if (retryAfterMillis == 0) {
             return Response.fromJson(error).withStatus(status);
         }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
@@ -10,7 +11,6 @@ import java.util.Map;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The readers that north reports for the messages of a split. */
 @Tag("slow")
@@ -36,7 +36,6 @@ class ReadersAfterHealTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a gap has at most four heads", withExceptions = AssertionError.class)
     void dismissedMessagesOfFiveSidesHaveNoReader() throws Exception {
         JsonClient reader = federation.registerUser("north", "reader");
         TrainingRun.joinRoom(reader, roomId, "north");
@@ -59,11 +58,16 @@ class ReadersAfterHealTest extends FederationFixture {
         awaitConvergence(writersByServer.keySet());
         dismissedIds.forEach(eventId -> sendReceipt(reader, "m.read.private", eventId));
         String laterId = sendMessage(alice, "later");
+        awaitConvergence(writersByServer.keySet());
 
         sendReceipt(reader, "m.read", laterId);
 
         waitUntil(() -> countReaders(laterId) == 1);
         assertThat(dismissedIds.stream().map(this::countReaders)).containsOnly(0);
+        JsonClient remoteWriter = requireNonNull(writersByServer.get("camp1"));
+        waitUntil(() -> countReaders("camp1", remoteWriter, laterId) == 1);
+        assertThat(dismissedIds.stream().map(eventId -> countReaders("camp1", remoteWriter, eventId)))
+                .containsOnly(0);
     }
 
     private void awaitConvergence(Iterable<String> serverNames) throws InterruptedException {
@@ -90,15 +94,19 @@ class ReadersAfterHealTest extends FederationFixture {
     }
 
     private int countReaders(String eventId) {
-        String index = alice.get("/rooms/" + roomId + "/event/" + eventId)
+        return countReaders("north", alice, eventId);
+    }
+
+    private int countReaders(String serverName, JsonClient user, String eventId) {
+        String index = user.get("/rooms/" + roomId + "/event/" + eventId)
                 .at("/unsigned/org.dunmore.weft.arrival_index")
                 .asString();
         return JsonClient.forAddress(
-                        ServerConfig.load(federation.getConfigFile("north"))
+                        ServerConfig.load(federation.getConfigFile(serverName))
                                 .client()
                                 .listen(),
                         "/_weft/client/v1",
-                        alice.token())
+                        user.token())
                 .get("/rooms/" + roomId + "/readers?indexes=" + index)
                 .path(index)
                 .path("count")

@@ -18,7 +18,6 @@ import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The mentions that become unread highlights only after their arrival. */
 class DelayedMentionPushTest {
@@ -67,7 +66,6 @@ class DelayedMentionPushTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an unseal starts no scan for highlights", withExceptions = AssertionError.class)
     void mentionThatAnUnsealShowsIsPushed() throws InterruptedException {
         User carol = server.registerUser("carol");
         carol.joinRoom(roomId).assertOk();
@@ -81,6 +79,25 @@ class DelayedMentionPushTest {
         amal.put(sealPath, "{'sealed':false}").assertOk();
 
         assertThat(listPushesUntilNextMention()).contains(eventId);
+    }
+
+    @Test
+    void unsealAfterARestartPushesTheMentionOnce() throws InterruptedException {
+        User carol = server.registerUser("carol");
+        carol.joinRoom(roomId).assertOk();
+        bo.joinRoom(roomId).assertOk();
+        setPusher();
+        String sealPath = "/rooms/" + roomId + "/state/org.dunmore.weft.seal/user:@carol:a.test";
+        amal.put(sealPath, "{'sealed':true}").assertOk();
+        String eventId = sendMention(carol, "hidden");
+        ApiFixture.awaitScheduledTasks(500);
+        ApiFixture.runOnLoop(server::restartServer);
+
+        amal.put(sealPath, "{'sealed':false}").assertOk();
+        ApiFixture.awaitScheduledTasks(500);
+        amal.put("/rooms/" + roomId + "/state/m.room.topic/", "{'topic':'x'}").assertOk();
+
+        assertThat(listPushesUntilNextMention()).containsOnlyOnce(eventId);
     }
 
     /** Sends a further mention, and returns the IDs of the events that are pushed up to it. */

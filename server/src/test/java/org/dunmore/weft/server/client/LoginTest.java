@@ -91,11 +91,15 @@ class LoginTest {
                 .assertOk();
         user.get("/devices").assertOk();
         other.get("/devices").assertError(401, "M_UNKNOWN_TOKEN");
+        assertThat(other.get("/devices").body().has("org.dunmore.weft.password_changed"))
+                .isTrue();
         server.logIn("amal", PASSWORD).assertError(403, "M_FORBIDDEN");
 
         ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "third password"))
                 .join();
         user.get("/devices").assertError(401, "M_UNKNOWN_TOKEN");
+        assertThat(user.get("/devices").body().has("org.dunmore.weft.password_changed"))
+                .isFalse();
         server.logIn("amal", "third password").assertOk();
     }
 

@@ -203,6 +203,47 @@ class PushTest {
     }
 
     @Test
+    void pushThatThrowsIsRepeated() throws InterruptedException {
+        gatewayStatus = 503;
+        String eventId = sendMention(amal);
+        takeNotification();
+        byte[] key = ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(
+                        server.store.listKeys(Table.PENDING_PUSHES.createKey()).getFirst()))
+                .join();
+        MemoryStore original = new MemoryStore();
+        ApiFixture.runOnLoop(() -> {
+            original.put(key, requireNonNull(server.store.get(key)));
+            server.store.put(key, "{\"highlight_ids\":[\"invalid\"]}".getBytes(UTF_8));
+        });
+        ApiFixture.awaitScheduledTasks(1500);
+
+        ApiFixture.runOnLoop(() -> server.store.put(key, requireNonNull(original.get(key))));
+        gatewayStatus = 200;
+
+        assertThat(takeAcceptedId()).isEqualTo(eventId);
+    }
+
+    @Test
+    void pendingEditOfARedactedMessageIsNotPushed() throws InterruptedException {
+        String originalId = sendMention(amal);
+        assertThat(takeAcceptedId()).isEqualTo(originalId);
+        gatewayStatus = 503;
+        String editId = amal.put(
+                        "/rooms/" + roomId + "/send/m.room.message/edit",
+                        "{'body':'* secret','m.mentions':{'user_ids':['@bo:a.test']},'m.new_content':{'body':'secret'},'m.relates_to':{'rel_type':'m.replace','event_id':'%s'}}"
+                                .formatted(originalId))
+                .getString("event_id");
+        awaitAttempt(editId);
+
+        amal.put("/rooms/" + roomId + "/redact/" + originalId + "/1", "{}").assertOk();
+        String laterId = sendMention(amal);
+
+        awaitAttempt(laterId);
+        gatewayStatus = 200;
+        assertThat(takeAcceptedId()).isEqualTo(laterId);
+    }
+
+    @Test
     void gapGivesItsMentionsAndOneNotification() throws InterruptedException {
         User cy = remoteServer.registerUser("cy");
         remoteServer.pullFrom(server, roomId);

@@ -68,6 +68,19 @@ class SearchTest {
     }
 
     @Test
+    void editMatchesByItsNewText() {
+        String originalId = amal.sendText(roomId, "soap").getString("event_id");
+        String edit =
+                "{'body':'%s','m.new_content':{'body':'%s'},'m.relates_to':{'rel_type':'m.replace','event_id':'%s'}}";
+        amal.put(roomPath + "/send/m.room.message/edit1", edit.formatted("* (edited)", "water", originalId))
+                .assertOk();
+        amal.put(roomPath + "/send/m.room.message/edit2", edit.formatted("* water", "rice", originalId))
+                .assertOk();
+
+        assertThat(searchBodies(amal)).containsExactly("* (edited)");
+    }
+
+    @Test
     void returnsContextProfilesStateAndGroups() {
         amal.put("/profile/" + amal.id + "/displayname", "{'displayname':'Amal'}")
                 .assertOk();

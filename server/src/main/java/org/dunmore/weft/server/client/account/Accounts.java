@@ -409,7 +409,7 @@ public final class Accounts {
             if (!Objects.equals(oldHash, findPasswordHash(userId))) {
                 throw MatrixException.createForbiddenError("another request has changed the password");
             }
-            devices.startLoginEpoch(userId, keepsDevice);
+            devices.endLoginsForPasswordChange(userId, keepsDevice);
             storeAccount(getAccount(userId), newHash);
         });
     }

@@ -44,6 +44,9 @@ public final class Devices {
     /** Device numbers identify transactions. They are random, so that a restored server repeats none. */
     static final long DEVICE_NUMBER_BOUND = 1L << 56;
 
+    /** Follows a token's hash in the key of an empty row, if the user has ended that login by changing the password. */
+    private static final String PASSWORD_CHANGED = "password_changed";
+
     private static final int MAX_CACHED_SESSIONS = 16_384;
     private static final int TOKEN_BYTES = 24;
     private static final int DEVICE_ID_BYTES = 6;
@@ -113,6 +116,10 @@ public final class Devices {
     }
 
     private Session loadSession(String tokenHash) {
+        if (tokens.containsLocal(tokenHash, PASSWORD_CHANGED)) {
+            throw new MatrixException(401, "M_UNKNOWN_TOKEN", "a change of the password has ended this login")
+                    .withFlag("org.dunmore.weft.password_changed");
+        }
         if (serverLog.mayBeRolledBack() && !tokens.containsLocal(tokenHash) && !tokens.hasDeletion(tokenHash)) {
             throw createLostLoginError();
         }
@@ -293,8 +300,17 @@ public final class Devices {
         startLoginEpoch(userId, _ -> false);
     }
 
+    /** Like {@link #startLoginEpoch}, and tells the ended logins the cause, so that their clients delete the user's data. */
+    void endLoginsForPasswordChange(String userId, Predicate<String> keepsDevice) {
+        listValidDevices(userId).stream()
+                .filter(device -> !keepsDevice.test(device.get("device_id").stringValue()))
+                .forEach(device -> tokens.put(
+                        JsonFields.createObject(), device.get("token_hash").stringValue(), PASSWORD_CHANGED));
+        startLoginEpoch(userId, keepsDevice);
+    }
+
     /** Ends all logins of the user, including unknown ones, except on the valid devices whose ID passes {@code keepsDevice}. */
-    void startLoginEpoch(String userId, Predicate<String> keepsDevice) {
+    private void startLoginEpoch(String userId, Predicate<String> keepsDevice) {
         List<ObjectNode> validDevices = listValidDevices(userId);
         ObjectNode account = requireNonNull(accounts.findLocal(userId));
         replaceLoginEpoch(account);

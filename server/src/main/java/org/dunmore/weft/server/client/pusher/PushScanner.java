@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
@@ -46,6 +47,7 @@ final class PushScanner implements FeedConsumer {
     private final LiveEvents liveEvents;
     private final PusherCursors cursors;
     private final SkippedEvents skippedEvents;
+    private final SealedEvents sealedEvents;
     private final Function<Room, MessageIndex> messageIndexes;
     private final Map<RoomId, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
@@ -58,8 +60,10 @@ final class PushScanner implements FeedConsumer {
     /**
      * @param userIds the joined or invited users who have a pusher
      * @param returnedIds the joined ones among them whose {@link SkippedEvents} have yet to be scanned
+     * @param unsealedPositions the {@link SealedEvents} that are no longer void, and have yet to be scanned
      */
-    private record Members(int frontier, List<String> userIds, Deque<String> returnedIds) {}
+    private record Members(
+            int frontier, List<String> userIds, Deque<String> returnedIds, Deque<Integer> unsealedPositions) {}
 
     PushScanner(
             TimelineServices timeline,
@@ -75,6 +79,7 @@ final class PushScanner implements FeedConsumer {
         this.timeline = timeline;
         serverLog = context.gateway().getServerLog();
         cursors = new PusherCursors(context.store());
+        sealedEvents = new SealedEvents(context.store());
         this.pushers = pushers;
         this.sender = sender;
         this.invites = invites;
@@ -103,7 +108,9 @@ final class PushScanner implements FeedConsumer {
         }
         idleLengthsByRoom.remove(room.getId());
         Members members = updateMembers(room, startPosition);
-        if (!serverLog.areRowsReady() || !scanSkippedEvents(room, members.returnedIds, startPosition)) {
+        if (!serverLog.areRowsReady()
+                || !scanSkippedEvents(room, members.returnedIds, startPosition)
+                || !scanUnsealedEvents(room, members)) {
             return startPosition;
         }
         Map<Pusher.Key, Integer> positions = cursors.readPositions(room);
@@ -170,17 +177,24 @@ final class PushScanner implements FeedConsumer {
         int sliceEndPosition = Math.min(endPosition, position + MAX_EVENTS_PER_SLICE);
         long deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
         IntList textPositions = new IntArrayList();
+        IntList voidPositions = new IntArrayList();
         while (position < sliceEndPosition) {
             // Without custom rules, plain text is no highlight, so only the last one needs to be parsed.
             boolean isText = isPlainText(room, position);
             if (isText) {
                 textPositions.add(position);
             }
-            offerEvent(view, position++, isText ? customRecipients : recipients);
+            List<Recipient> eventRecipients = isText ? customRecipients : recipients;
+            StoredEvent event = room.getEvent(position);
+            if (!eventRecipients.isEmpty() && event.isAccepted() && !event.isMerge() && view.isVoid(event)) {
+                voidPositions.add(position);
+            }
+            offerEvent(view, position++, eventRecipients);
             if (System.nanoTime() - deadlineNanos > 0) {
                 break;
             }
         }
+        sealedEvents.addPositions(room, voidPositions);
         for (Recipient recipient : recipients) {
             recipient.offerLastText(textPositions);
             recipient.dropHighlights(notifiedPositions);
@@ -213,6 +227,23 @@ final class PushScanner implements FeedConsumer {
             skippedEvents.deleteStartPosition(room, userIds.removeFirst());
         }
         return true;
+    }
+
+    /** Scans one slice of the unsealed events of {@code members}. Returns whether none remains. */
+    private boolean scanUnsealedEvents(Room room, Members members) {
+        if (members.unsealedPositions.isEmpty()) {
+            return true;
+        }
+        RoomView view = timeline.views().getView(room);
+        List<Recipient> recipients = createRecipients(view, members.userIds);
+        long deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
+        do {
+            int position = members.unsealedPositions.removeFirst();
+            offerEvent(view, position, recipients);
+            sealedEvents.removePosition(room, position);
+        } while (!members.unsealedPositions.isEmpty() && System.nanoTime() - deadlineNanos < 0);
+        recipients.forEach(recipient -> recipient.queueNotifications(sender, invites, _ -> true));
+        return members.unsealedPositions.isEmpty();
     }
 
     /** Queues the highlights among the live events behind a gap. */
@@ -266,7 +297,11 @@ final class PushScanner implements FeedConsumer {
         if (cached != null && cached.frontier == room.getCurrentFrontier()) {
             return cached;
         }
-        Members members = new Members(room.getCurrentFrontier(), new ArrayList<>(), new ArrayDeque<>());
+        Members members =
+                new Members(room.getCurrentFrontier(), new ArrayList<>(), new ArrayDeque<>(), new ArrayDeque<>());
+        sealedEvents.listPositions(room).stream()
+                .filter(position -> !timeline.views().getView(room).isVoid(room.getEvent(position)))
+                .forEach(members.unsealedPositions::add);
         for (String userId : pushers.getUserIds()) {
             if (room.getStateGraph().namesUser(userId)) {
                 Membership membership = room.getCurrentState().getMembership(userId);

@@ -16,11 +16,15 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.WorkQueue;
 import org.dunmore.weft.server.client.unread.ReadCheck;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Sends the {@link PendingPushes}: one at a time for each pusher, whose rooms take turns, and each at least once. */
 final class PushSender {
     static final long POLL_MILLIS = 250;
+
+    private static final Logger LOG = LoggerFactory.getLogger(PushSender.class);
 
     /** After this time, an evicted event is pushed without its text. */
     private static final long MAX_FETCH_MILLIS = 10_000;
@@ -104,9 +108,26 @@ final class PushSender {
             Runnable turn = () -> {
                 var _ = context.commitGate()
                         .awaitDurable()
-                        .thenRun(() -> context.eventLoop().execute(this::awaitGateway));
+                        .thenRun(() -> context.eventLoop().execute(() -> runStep(this::awaitGateway)));
             };
             var _ = context.eventLoop().schedule(turn, delayMillis, TimeUnit.MILLISECONDS);
+        }
+
+        /** The last action of {@code step} must be to start the next timer, task or request, or to close the queue. */
+        private void runStep(Runnable step) {
+            try {
+                step.run();
+            } catch (RuntimeException e) {
+                LOG.error("a push for {} failed, and is repeated", key.userId(), e);
+                unfinishedCheck = null;
+                scheduleRetry();
+            }
+        }
+
+        private void scheduleRetry() {
+            long now = context.time().getMonotonicMillis();
+            backoff.recordFailure(now);
+            scheduleTurn(backoff.getEndMillis() - now);
         }
 
         private boolean isBlocked() {
@@ -123,7 +144,7 @@ final class PushSender {
             } else {
                 PushGateway gateway =
                         gatewaysByUrl.computeIfAbsent(pusher.getUrl(), url -> new PushGateway(context, url));
-                gateway.submitTask(() -> sendNextEvent(gateway, pusher));
+                gateway.submitTask(() -> runStep(() -> sendNextEvent(gateway, pusher)));
             }
         }
 
@@ -133,11 +154,13 @@ final class PushSender {
                 return;
             }
             for (int remainingCount = roomIds.size(); remainingCount > 0; remainingCount--) {
-                RoomId roomId = roomIds.removeFirst();
+                RoomId roomId = roomIds.getFirst();
+                roomIds.addLast(roomId);
                 String highlightId = pending.findHighlightId(key, roomId);
                 String eventId = highlightId != null ? highlightId : pending.findLastId(key, roomId);
-                if (eventId != null) {
-                    roomIds.add(roomId);
+                if (eventId == null) {
+                    roomIds.remove(roomId);
+                } else {
                     Room room = context.rooms().findRoom(roomId);
                     if ((!gaps.pollGap(roomId) || highlightId != null) && (room == null || !awaitsKeys.test(room))) {
                         sendEvent(gateway, pusher, roomId, eventId);
@@ -183,15 +206,13 @@ final class PushSender {
                 scheduleTurn(0);
             } else {
                 var _ = gateway.postRequest(request, key.pushKey())
-                        .thenAccept(result -> finishEvent(roomId, eventId, result));
+                        .thenAccept(result -> runStep(() -> finishEvent(roomId, eventId, result)));
             }
         }
 
         private void finishEvent(RoomId roomId, String eventId, PushGateway.Result result) {
             if (result == PushGateway.Result.RETRY || !context.commitGate().isStorageAvailable()) {
-                long now = context.time().getMonotonicMillis();
-                backoff.recordFailure(now);
-                scheduleTurn(backoff.getEndMillis() - now);
+                scheduleRetry();
                 return;
             }
             if (result == PushGateway.Result.REJECTED_KEY) {

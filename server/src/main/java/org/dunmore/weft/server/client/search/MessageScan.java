@@ -16,7 +16,9 @@ import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.Relation;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Finds one page of the newest matching events by reading the blocks of the logs that {@link BlockFilters} admit. */
 public final class MessageScan {
@@ -182,7 +184,13 @@ public final class MessageScan {
         return property != null && properties.contains(property) && terms.matchesText(readText(body, property));
     }
 
+    /** An edit's own {@code body} is a fallback for older clients, and need not have the new text. */
     static String readText(EventBody body, String property) {
-        return Contents.parseContent(body).path(property).stringValue("");
+        JsonNode content = Contents.parseContent(body);
+        String text = content.path(property).stringValue("");
+        return body.stateKey() == null
+                        && content.at("/m.relates_to/rel_type").stringValue("").equals(Relation.REPLACE)
+                ? content.path("m.new_content").path(property).stringValue(text)
+                : text;
     }
 }

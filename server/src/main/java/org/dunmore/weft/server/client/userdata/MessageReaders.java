@@ -42,6 +42,10 @@ public final class MessageReaders {
     }
 
     public Readers findReaders(StoredEvent event) {
+        // A receipt does not tell whether it has passed the event while a seal hid it.
+        if (view.wasVoid(event)) {
+            return new Readers(List.of(), 0);
+        }
         ObjectNode content = Json.parseObject(event.getLocalBody().content());
         boolean isInThread = content != null
                 && content.path("m.relates_to").path("rel_type").stringValue("").equals("m.thread");

@@ -18,13 +18,19 @@ final class ReadGaps {
     /** Beyond this many gaps of a user in a room, the two oldest are merged. */
     private static final int MAX_GAP_COUNT = 32;
 
-    /** The events at {@code headPositions} and their ancestors, as far as they follow {@code afterPosition} in the log. */
-    record Gap(int afterPosition, List<Integer> headPositions) {
+    /**
+     * The events at {@code headPositions} and their ancestors, as far as they follow {@code afterPosition} in the log.
+     *
+     * @param isOpen whether the gap also has the events that are concurrent with a head
+     */
+    record Gap(int afterPosition, List<Integer> headPositions, boolean isOpen) {
         boolean containsEvent(RoomView view, StoredEvent event) {
             return event.getPosition() > afterPosition
                     && headPositions.stream()
                             .anyMatch(head -> event.getPosition() == head
-                                    || (event.getPosition() < head && view.isInPast(event, head)));
+                                    || (isOpen
+                                            ? !view.isInPast(view.getRoom().getEvent(head), event.getPosition())
+                                            : event.getPosition() < head && view.isInPast(event, head)));
         }
     }
 
@@ -44,10 +50,10 @@ final class ReadGaps {
         if (gaps.stream().anyMatch(gap -> gap.headPositions.equals(headPositions))) {
             return;
         }
-        gaps.add(new Gap(Math.max(0, afterPosition), headPositions));
+        gaps.add(new Gap(Math.max(0, afterPosition), headPositions, !endRange.coversThreads()));
         if (gaps.size() > MAX_GAP_COUNT) {
             Gap oldest = gaps.removeFirst();
-            gaps.set(0, new Gap(oldest.afterPosition, gaps.getFirst().headPositions));
+            gaps.set(0, new Gap(oldest.afterPosition, gaps.getFirst().headPositions, gaps.getFirst().isOpen));
         }
         store.put(
                 key,
@@ -55,7 +61,8 @@ final class ReadGaps {
                         .writeList(
                                 gaps,
                                 (gap, out) -> out.writeVarint(gap.afterPosition)
-                                        .writeList(gap.headPositions, (head, _) -> out.writeVarint(head)))
+                                        .writeList(gap.headPositions, (head, _) -> out.writeVarint(head))
+                                        .writeBoolean(gap.isOpen))
                         .toByteArray());
     }
 
@@ -75,6 +82,8 @@ final class ReadGaps {
                         MAX_GAP_COUNT,
                         "gap count",
                         in -> new Gap(
-                                in.readVarint(), in.readList(ReadRange.MAX_HEADS, "head count", _ -> in.readVarint())));
+                                in.readVarint(),
+                                in.readList(ReadRange.MAX_HEADS, "head count", _ -> in.readVarint()),
+                                in.readBoolean()));
     }
 }

@@ -1,8 +1,10 @@
 package org.dunmore.weft.server.client.userdata;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Room;
@@ -24,6 +26,21 @@ record ReadPrefix(int readerCount, boolean coversThreads, int position) {
 
     /** Returns a range that has no event outside this prefix. */
     ReadRange toRange(RoomView view) {
+        return new ReadRange(readerCount, coversThreads, listHeadIds(view, ReadRange.MAX_HEADS));
+    }
+
+    /**
+     * Returns the end of a gap that has every event of this prefix. If a range cannot name all heads, it has only the last
+     * event and does not cover threads, which marks an {@linkplain ReadGaps.Gap#isOpen open} gap.
+     */
+    ReadRange toGapEnd(RoomView view) {
+        List<EventId> headIds = listHeadIds(view, ReadRange.MAX_HEADS + 1);
+        boolean hasAllHeads = headIds.size() <= ReadRange.MAX_HEADS
+                && view.getRoom().getLength() - position - 1 <= MAX_SCANNED_EVENTS;
+        return new ReadRange(0, hasAllHeads, hasAllHeads ? headIds : List.of(headIds.getFirst()));
+    }
+
+    private List<EventId> listHeadIds(RoomView view, int maxCount) {
         Room room = view.getRoom();
         IntStream citedPositions = IntStream.range(position + 1, room.getLength())
                 .limit(MAX_SCANNED_EVENTS)
@@ -36,13 +53,10 @@ record ReadPrefix(int readerCount, boolean coversThreads, int position) {
                 .sorted(Comparator.reverseOrder())
                 .map(room::getEvent)
                 .filter(event -> !view.isInPast(event, position));
-        return new ReadRange(
-                readerCount,
-                coversThreads,
-                Stream.concat(Stream.of(room.getEvent(position)), otherHeads)
-                        .limit(ReadRange.MAX_HEADS)
-                        .map(StoredEvent::getId)
-                        .toList());
+        return Stream.concat(Stream.of(room.getEvent(position)), otherHeads)
+                .limit(maxCount)
+                .map(StoredEvent::getId)
+                .toList();
     }
 
     /** Returns the longest prefix that has no message outside {@code range}. The room must hold the range's heads. */

@@ -314,9 +314,9 @@ public final class Receipts {
         if (lastPosition <= afterPosition || lastPosition >= event.getPosition()) {
             return List.of();
         }
-        List<ReadRange> ranges = Stream.of(lastPosition, afterPosition)
-                .map(position -> new ReadPrefix(0, true, position).toRange(views.apply(room)))
-                .toList();
+        List<ReadRange> ranges = List.of(
+                new ReadPrefix(0, true, lastPosition).toGapEnd(views.apply(room)),
+                new ReadPrefix(0, true, afterPosition).toRange(views.apply(room)));
         gaps.addGap(room, userId, afterPosition, ranges.getFirst());
         return ranges;
     }
