@@ -12,17 +12,19 @@ public final class BulkReceiver {
     private final Scheduler scheduler;
     private final Endpoint endpoint;
     private final ConnectionFlow flow;
+    private final QueueDelayMeter delayMeter;
     private long waitEndMillis = Scheduler.DISTANT_PAST;
 
     /** {@code sender} is that of the same connection, whose measurements bound the same clock offset. */
     public BulkReceiver(LinkSchedulers links, Endpoint endpoint, BulkSender sender) {
         this.endpoint = endpoint;
         scheduler = links.scheduler;
+        delayMeter = sender.delayMeter;
         flow = new ConnectionFlow(
                 links,
                 endpoint,
                 true,
-                sender.delayMeter,
+                delayMeter,
                 byteCount -> endpoint.sendLinkMessage(new LinkMessage.Grant(byteCount)));
     }
 
@@ -32,6 +34,7 @@ public final class BulkReceiver {
     }
 
     public void handleReport(LinkMessage.Report report) {
+        delayMeter.recordArrival(report.clockMillis(), scheduler.getNow());
         boolean hasWaitingPacks = report.backlogBytes() > 0 && report.priority() < OutboundWork.BACKGROUND;
         waitEndMillis = scheduler.getNow() + (hasWaitingPacks ? MAX_WAIT_MILLIS : 0);
         if (report.kind() == Kind.RECEIPT_REQUEST) {

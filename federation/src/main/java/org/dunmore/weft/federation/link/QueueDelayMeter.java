@@ -51,6 +51,14 @@ final class QueueDelayMeter {
     private long maxOffsetMillis = Long.MAX_VALUE;
     private long minSampleMillis = Long.MAX_VALUE;
 
+    /** The least difference between this clock at an arrival and the peer's at the departure, since the last exchange. */
+    private int minTransitMillis = Integer.MAX_VALUE;
+
+    /** Records a message that left the peer at {@code peerClockMillis}. A later one that takes longer has waited inbound. */
+    void recordArrival(int peerClockMillis, long now) {
+        minTransitMillis = Math.min(minTransitMillis, (int) (now - peerClockMillis));
+    }
+
     /** Measures a message that left at {@code sentMillis}, and was answered at {@code peerClockMillis}. */
     Delays measureExchange(long sentMillis, int peerClockMillis, long now, int pathRoundTripMillis) {
         long roundTripMillis = Math.max(1, now - sentMillis);
@@ -61,6 +69,12 @@ final class QueueDelayMeter {
         // Clamping intersects the intervals, and follows the newer one if drift has separated them.
         minOffsetMillis = Math.clamp(minOffsetMillis, offsetMillis - queueMillis, offsetMillis);
         maxOffsetMillis = Math.clamp(maxOffsetMillis, offsetMillis - queueMillis, offsetMillis);
+        if (maxOffsetMillis - minOffsetMillis > minRoundTripMillis && minTransitMillis != Integer.MAX_VALUE) {
+            // So long a delay would count against the outbound direction, although the peer's own transfer may cause
+            // it.
+            minOffsetMillis = Math.clamp(minRoundTripMillis - minTransitMillis, minOffsetMillis, maxOffsetMillis);
+        }
+        minTransitMillis = Integer.MAX_VALUE;
         return new Delays(
                 roundTripMillis,
                 minRoundTripMillis,

@@ -33,6 +33,18 @@ class QueueDelayMeterTest {
                 .isEqualTo(expectedMillis);
     }
 
+    /** The peer's message has crossed an empty link, in 300 ms. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 1300, 0", "-86400000, 0, 1300, 0", "5000, 4000, 0, 2000"})
+    void earlierArrivalShowsTheInboundPartOfALongFirstExchange(
+            int clockOffsetMillis, int outboundMillis, int inboundMillis, int expectedMillis) {
+        meter.recordArrival(clockOffsetMillis - 300, 0);
+
+        assertThat(measureExchange(clockOffsetMillis, outboundMillis, inboundMillis)
+                        .estimateQueueMillis(false))
+                .isEqualTo(expectedMillis);
+    }
+
     @ParameterizedTest
     @CsvSource({"5000, 100", "-5000, 0"})
     void clockStepAddsNoDelayToTheRoundTrip(int stepMillis, int expectedOutboundMillis) {
