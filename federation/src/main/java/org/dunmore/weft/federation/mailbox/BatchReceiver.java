@@ -40,21 +40,31 @@ final class BatchReceiver {
 
     void handleOffer(Connection connection, MailboxMessage.QueueOffer offer) {
         Series series = Series.fromPosition(offer.queueId(), offer.position());
-        sendStatus(connection, series, acceptsBatches(series) ? BatchResult.STORED : BatchResult.RETRY, 0);
+        BatchResult result = acceptsBatches(series) ? BatchResult.STORED : BatchResult.RETRY;
+        BatchReceipt receipt = BatchReceipt.findReceipt(context.getStore(), series);
+        if (receipt != null && isLocal(series.queueId().destination())) {
+            context.getScheduler().runAfterSync(() -> sendStatus(connection, series, result, receipt, 0));
+        } else {
+            sendStatus(connection, series, result, receipt, 0);
+        }
     }
 
     /** Returns whether the batch was new. */
     boolean handleBatch(Connection connection, byte[] signedBytes) {
         Batch batch = Batch.parseHeader(signedBytes);
         BatchOutcome outcome = storeBatch(signedBytes, connection);
+        Series series = batch.getSeries();
+        // After the sync, the store can have an own receipt for later batches, which are not yet on the disk.
+        BatchReceipt syncedReceipt = BatchReceipt.findReceipt(context.getStore(), series);
         context.getScheduler().runAfterSync(() -> {
-            boolean isApplied = outcome.result == BatchResult.STORED
-                    && isLocal(batch.queueId().destination());
+            boolean isDestination = isLocal(batch.queueId().destination());
+            boolean isApplied = outcome.result == BatchResult.STORED && isDestination;
             if (isApplied) {
                 connection.sendMessage(
                         BatchReceipt.signReceipt(context.signatures(), batch).toMessage());
             }
-            sendStatus(connection, batch.getSeries(), outcome.result, batch.position() + (isApplied ? 1 : 0));
+            BatchReceipt receipt = isDestination ? syncedReceipt : BatchReceipt.findReceipt(context.getStore(), series);
+            sendStatus(connection, series, outcome.result, receipt, batch.position() + (isApplied ? 1 : 0));
         });
         return outcome == BatchOutcome.NEW;
     }
@@ -124,10 +134,14 @@ final class BatchReceiver {
         }
     }
 
-    /** Also sends the stored receipt of {@code series} if it has at least {@code minReceiptPosition}. */
-    private void sendStatus(Connection connection, Series series, BatchResult result, long minReceiptPosition) {
+    /** Also sends {@code receipt} if it has at least {@code minReceiptPosition}. */
+    private void sendStatus(
+            Connection connection,
+            Series series,
+            BatchResult result,
+            @Nullable BatchReceipt receipt,
+            long minReceiptPosition) {
         QueueId queueId = series.queueId();
-        BatchReceipt receipt = BatchReceipt.findReceipt(context.getStore(), series);
         if (receipt != null && receipt.position() >= minReceiptPosition) {
             connection.sendMessage(receipt.toMessage());
         }

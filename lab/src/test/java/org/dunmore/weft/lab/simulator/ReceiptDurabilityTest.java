@@ -3,12 +3,10 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A destination acknowledges only the to-device messages that are on its disk. */
 class ReceiptDurabilityTest {
     @Test
-    @ExpectedToFail(value = "a status carries the receipt of an unsynced batch", withExceptions = AssertionError.class)
     void killOfTheDestinationKeepsTheOrderOverAForwarder() {
         // The simulator keeps a random part of the unsynced writes, so several kill times are needed.
         for (int messageCount = 20; messageCount < 32; messageCount++) {

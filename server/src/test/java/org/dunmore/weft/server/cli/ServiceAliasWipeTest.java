@@ -12,7 +12,6 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The events that an alias gives a service after a wipe. One filter selects both its transactions and its files. */
@@ -21,9 +20,6 @@ class ServiceAliasWipeTest extends FederationFixture {
     private static final String TOKEN = "token-of-the-service";
 
     @Test
-    @ExpectedToFail(
-            value = "a period whose tip is lost starts at the former length of the log",
-            withExceptions = AssertionError.class)
     void newEventIsInAPeriodThatStartedAtALostEvent() throws Exception {
         federation.stopServer("north");
         Files.writeString(federation.getConfigFile("north").resolveSibling("sms.yaml"), """
