@@ -65,6 +65,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [causal-resolution](causal-resolution.md): A resolution that undoes no uncontested change. **Superseded for new rooms** by [registers](registers.md).
 - [revocation-replay](revocation-replay.md): The ranked replay, in which a ban cancels its target's concurrent changes. **Superseded for new rooms** by [registers](registers.md).
 - [registers](registers.md): Each level, threshold and membership merges by itself.
+- [room-version-3](room-version-3.md): The corrections of the registers' readings, and the enumeration that checked them.
 - [client-levels](client-levels.md): Serving and accepting whole power levels although events store deltas.
 - [released-resolvers](released-resolvers.md): Faster heals for rooms of the released versions, with unchanged results.
 - [room-upgrades](room-upgrades.md): Room upgrades that work in a split.
@@ -82,10 +83,13 @@ Each entry records one design decision: the problem, the options with their numb
 - [disk-repair](disk-repair.md): A mirror and a rebuild from readable rows.
 - [withheld-rows](withheld-rows.md): Locking credentials that a destroyed write may have replaced.
 - [rooms-with-gaps](rooms-with-gaps.md): Serving a room whose events wait behind destroyed ones.
+- [abandoned-moderation](abandoned-moderation.md): Why bans behind a final gap bind only one server.
 - [room-recovery](room-recovery.md): Getting rooms back by a paged list, with proofs on request.
 - [server-log](server-log.md): Encrypted copies of accounts and single-server rooms on other servers.
 - [deletion-records](deletion-records.md): Remembering a deletion beyond any replica's absence.
 - [log-completeness](log-completeness.md): One stored state for whether replicated rows may be missing.
+- [outdated-replica-credentials](outdated-replica-credentials.md): Why an outdated replica can revive a password.
+- [log-quotas](log-quotas.md): Copies of all uploads, and quotas that follow the disks.
 - [table-declarations](table-declarations.md): Each table declares what a restore, a rebuild and a room's deletion do with it.
 - [erasure](erasure.md): Destroying redacted content wherever it is stored. **Partly superseded** by [erasure-quarantine](erasure-quarantine.md).
 - [erasure-quarantine](erasure-quarantine.md): A quarantine before an erasure, in place of evidence rules.
