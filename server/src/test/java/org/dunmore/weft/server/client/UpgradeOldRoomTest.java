@@ -63,6 +63,23 @@ class UpgradeOldRoomTest extends UpgradeFixture {
     }
 
     @Test
+    void canceledRepetitionOfAnUpgradeKeepsTheFirstOne() {
+        String oldId = createRoom("org.dunmore.weft.3", 100);
+        String firstId = upgradeAndMove(oldId);
+        federation.splitOff(north);
+        setLevel(creator, oldId, admin, 50);
+        putState(admin, oldId, TOMBSTONE, "{}");
+        upgradeRoom(admin, oldId);
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        creator.changeMembership(firstId, "ban", member.id).assertOk();
+        federation.awaitQuiescence();
+
+        assertThat(readMembership(oldId, member)).isEqualTo("ban");
+    }
+
+    @Test
     void canceledUpgradeReopensARoomThatWasClosedByEventType() {
         String oldId = createRoom("org.dunmore.weft.2", 100);
         ObjectNode levels = (ObjectNode) getState(creator, oldId, EventTypes.POWER_LEVELS);

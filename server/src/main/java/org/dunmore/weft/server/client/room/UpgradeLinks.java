@@ -141,7 +141,7 @@ final class UpgradeLinks {
         StoredEvent redaction = findRedaction(room, event.getPosition());
         if (redaction != null
                 && redaction.getPosition() != event.getPosition()
-                && mayUpgrade(room.getState(redaction.getFrontierBefore()), redaction.getSender())) {
+                && endsLink(room.getState(redaction.getFrontierBefore()), redaction.getSender(), event)) {
             return null;
         }
         StoredEvent stored = room.getEvent(event.getPosition());
@@ -152,6 +152,13 @@ final class UpgradeLinks {
                 ? null
                 : parseRoomId(content.path(REPLACEMENT_ROOM).stringValue(""));
         return successorId == null ? null : new Tombstone(event, successorId);
+    }
+
+    /** The redaction of a tombstone that was already replaced decides nothing, also if a heal cancels that replacement. */
+    private static boolean endsLink(RoomState stateBefore, String senderId, StateEvent tombstone) {
+        StateEvent current = stateBefore.get(tombstone.getType(), "");
+        return mayUpgrade(stateBefore, senderId)
+                && (current == null || current.equals(tombstone) || !current.hasInLineage(tombstone));
     }
 
     /** Stores the links of the tombstones of {@code room}, which an erasure would remove. */
