@@ -24,6 +24,7 @@ import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicatedStoreTest {
     private static final Table TABLE = Table.LOG_REPLICAS;
@@ -310,6 +311,30 @@ class ReplicatedStoreTest {
     void mistypedRecoveryKeyIsRefused() {
         assertThatThrownBy(() -> RecoveryKey.parseKey("0000-".repeat(10))).hasMessageContaining("mistyped");
         assertThatThrownBy(() -> RecoveryKey.parseKey("0000-".repeat(9))).hasMessageContaining("the input has 36");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a log above half of its quota drops old deletions of rows that are no credentials",
+            withExceptions = AssertionError.class)
+    void oldDeletionInAHalfFullLogOutlastsAWipeAndAStaleReplica() {
+        byte[] value = new byte[1 << 16];
+        for (int number = 0; !store.getIndex().getQuota().isHalfFull(); number++) {
+            store.put(Table.BACKUP_KEYS.createKey(number), value);
+        }
+        byte[] key = Table.ALIASES.createKey(1);
+        store.put(key, new byte[1]);
+        LogRecord staleRecord = getRecord(store, key);
+        store.delete(key);
+        expireDeletions();
+        ReplicatedStore wiped = openStore(new MemoryStore());
+
+        wiped.mergeRecord(staleRecord);
+        if (store.findDigest(store.getCipher().computeRecordId(key)) != null) {
+            wiped.mergeRecord(getRecord(store, key));
+        }
+
+        assertThat(wiped.get(key)).as("the deleted alias").isNull();
     }
 
     private void expireDeletions() {

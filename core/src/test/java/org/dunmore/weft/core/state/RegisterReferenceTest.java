@@ -15,8 +15,10 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.state.RegisterHistory.Node;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the incremental resolution with {@link ReferenceRegisters}. The property {@code weft.seeds} scales the run. */
 class RegisterReferenceTest {
@@ -28,6 +30,14 @@ class RegisterReferenceTest {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             compareWithReference(version, seed, seed % 100 == 0 ? 500 : 100);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an undecided default that is later canceled queues the claim of the change",
+            withExceptions = AssertionError.class)
+    void noChangeHoldsWithoutItsSendersJoinOnARareSeed() {
+        compareWithReference(RoomVersion.WEFT_3, 5798, 60);
     }
 
     private static void compareWithReference(RoomVersion version, int seed, int stepCount) {

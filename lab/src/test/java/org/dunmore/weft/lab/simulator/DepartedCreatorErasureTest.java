@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DepartedCreatorErasureTest {
     private static final int CREATOR = 0;
@@ -64,5 +65,29 @@ class DepartedCreatorErasureTest {
 
         assertThat(receipts).containsExactly(new Message.ErasureReceipt(fixture.roomId(), targetId, true, null));
         assertThat(fixture.isErased(AUTHOR, targetId)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a departed origin accepts the request only through the creator's server",
+            withExceptions = AssertionError.class)
+    void redactionErasesTheTextOfADepartedAuthorIfTheDepartedCreatorIsDead() {
+        Fixture fixture = Fixture.createFixture(3);
+        Simulation simulation = fixture.simulation();
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        simulation.awaitResult(
+                fixture.getUser(CREATOR).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(ADMINISTRATOR), 100)));
+        fixture.awaitConvergence(CREATOR, ADMINISTRATOR, AUTHOR);
+        fixture.awaitEvent(CREATOR, fixture.setMembership(AUTHOR, AUTHOR, "leave"));
+        simulation.runFor(30_000);
+        fixture.awaitEvent(ADMINISTRATOR, fixture.setMembership(CREATOR, CREATOR, "leave"));
+        fixture.getServer(CREATOR).kill();
+
+        fixture.redactEvent(ADMINISTRATOR, targetId);
+        simulation.runFor(1_800_000);
+
+        assertThat(Stream.of(ADMINISTRATOR, AUTHOR).filter(index -> !fixture.isErased(index, targetId)))
+                .as("servers with the text")
+                .isEmpty();
     }
 }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** North loses its disk. South shares no room with it, and stores its server log. */
@@ -306,6 +307,37 @@ class DeadDiskTest extends FederationFixture {
         awaitReplication();
 
         assertThat(alice.get(ACCOUNT_DATA_PATH).has("lost")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "uploads are not copied over a metered link", withExceptions = AssertionError.class)
+    void uploadSurvivesAWipeIfTheOnlyReplicaIsBeyondAMeteredLink() throws Exception {
+        addReplica();
+        restartWithSettings("south", "[federation]", "site = \"hub\"");
+        restartWithSettings("north", "[federation]", "site = \"camp\"\nmetered = true");
+        awaitReplication();
+        String uri = sendFile(MediaTest.createContent(100_000));
+        awaitReplication();
+
+        wipeDisk();
+        federation.startServer("north");
+
+        assertThat(getDownloadStatus(uri)).as("download status after the wipe").isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the copies of uploads are limited to an eighth of the budget",
+            withExceptions = AssertionError.class)
+    void uploadAboveAnEighthOfTheBudgetSurvivesAWipe() throws Exception {
+        restartWithSettings("north", "[storage]", "budget_mib = 64");
+        String uri = sendFile(new byte[9 << 20]);
+        addReplica();
+
+        wipeDisk();
+        federation.startServer("north");
+
+        assertThat(getDownloadStatus(uri)).as("download status after the wipe").isEqualTo(200);
     }
 
     private void restartWithSettings(String serverName, String table, String settings) throws IOException {

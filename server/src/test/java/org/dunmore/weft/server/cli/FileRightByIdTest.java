@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The end of the right to a file by its ID, and the availability of such a file during faults. */
 @Tag("slow")
@@ -127,6 +128,29 @@ class FileRightByIdTest extends FederationFixture {
                 directory.resolve("south/data/media/cache/" + uri.substring(uri.lastIndexOf('/') + 1))));
         federation.stopServer("north");
         assertThat(downloadFile(bob, uri + "?timeout_ms=100").statusCode()).isEqualTo(504);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the origin reports the redaction only in its reply to a request for the file",
+            withExceptions = AssertionError.class)
+    void serverWithoutTheCitationServesNoRedactedFileInALaterSplit() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        if (downloadFile(bob, uri).statusCode() != 200) {
+            throw new IllegalStateException("south has not cached " + uri);
+        }
+        String privateRoomId = TrainingRun.createRoom(alice, "private");
+        String eventId = citeFile(alice, privateRoomId, uri);
+        alice.sendRequest("PUT", "/rooms/" + privateRoomId + "/redact/" + eventId + "/1", Map.of());
+        sendEncryptedEvent(Map.of("ciphertext", "AwgA"));
+        awaitEqualRooms();
+
+        federation.stopServer("north");
+
+        assertThat(downloadFile(bob, uri + "?timeout_ms=100").statusCode())
+                .as("download status of the redacted file")
+                .isNotEqualTo(200);
     }
 
     /** Repeats the download for at least 20 s, or until it succeeds, and returns the last status. */

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class ApplicationServiceTest {
@@ -562,6 +563,30 @@ class ApplicationServiceTest {
         server.gateway.returnRecords(server, replica.store);
 
         assertThat(takeTextsUntil(amal, "last")).contains("early");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the delivery of the invite moves the cursor past the earlier events",
+            withExceptions = AssertionError.class)
+    void eventThatReturnsBeforeTheAliasOfARoomWithAnInvitedUserIsDelivered() throws InterruptedException {
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        takeAcceptedAttempt();
+        ApiFixture replica = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, server.store)))
+                .join();
+        replica.new User(amal.id, amal.accessToken)
+                .put("/directory/room/#sms_water:a.test", "{'room_id':'" + roomId + "'}")
+                .assertOk();
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = true);
+        amal.sendText(roomId, "early").assertOk();
+        amal.changeMembership(roomId, "invite", PHONE_ID).assertOk();
+        List<String> texts = new ArrayList<>(takeTextsUntil("m.room.member"));
+        server.gateway.returnRecords(server, replica.store);
+
+        texts.addAll(takeTextsUntil(amal, "last"));
+
+        assertThat(texts).contains("early");
     }
 
     private void registerService(ApiFixture fixture, String serviceId) {

@@ -15,6 +15,7 @@ import org.dunmore.weft.server.client.ApiFixture.User;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that is restored from a backup with only the user amal, and whose server log has not returned. */
 @Timeout(120)
@@ -153,6 +154,78 @@ class IncompleteLogTest {
         Reply reply = amal.user.get("/joined_rooms");
 
         assertThat(reply.status() == 503 || reply.body().toString().contains(lostRoomId))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the response is built from the local rows alone", withExceptions = AssertionError.class)
+    void initialSyncOmitsNoLostRoom() {
+        String lostRoomId = amal.user.createRoom("{}");
+
+        assertCompleteOrRetryableAfterRestore("/sync", lostRoomId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the response is built from the local rows alone", withExceptions = AssertionError.class)
+    void publicRoomListOmitsNoLostEntry() {
+        amal.user
+                .put("/directory/list/room/" + roomId, "{'visibility':'public'}")
+                .assertOk();
+
+        assertCompleteOrRetryableAfterRestore("/publicRooms", roomId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the response is built from the local rows alone", withExceptions = AssertionError.class)
+    void pushRuleSetOmitsNoLostRule() {
+        amal.user
+                .put("/pushrules/global/content/cholera", "{'pattern':'cholera','actions':['notify']}")
+                .assertOk();
+
+        assertCompleteOrRetryableAfterRestore("/pushrules/", "cholera");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the response is built from the local rows alone", withExceptions = AssertionError.class)
+    void wholeProfileOmitsNoLostField() {
+        amal.user
+                .put("/profile/@amal:a.test/displayname", "{'displayname':'Dr Haddad'}")
+                .assertOk();
+
+        assertCompleteOrRetryableAfterRestore("/profile/@amal:a.test", "Dr Haddad");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "aliases wait only for the replicas that the roster names",
+            withExceptions = AssertionError.class)
+    void aliasThatOnlyAnUnknownReplicaHoldsIsNotTaken() {
+        amal.user
+                .put("/directory/room/#ward:a.test", "{'room_id':'" + roomId + "'}")
+                .assertOk();
+        ApiFixture restored = restoreBackup();
+        ApiFixture.runOnLoop(() -> {
+            restored.gateway.mayLackRows = false;
+            restored.gateway.mayRowsReturn = true;
+        });
+
+        Reply reply = amal.user.post("/createRoom", "{'room_alias_name':'ward'}");
+
+        assertThat(reply.status())
+                .as("status of a createRoom with the lost alias")
+                .isEqualTo(503);
+    }
+
+    private void assertCompleteOrRetryableAfterRestore(String path, String lostText) {
+        if (!amal.user.get(path).body().toString().contains(lostText)) {
+            throw new IllegalStateException(path + " lacks " + lostText + " before the restore");
+        }
+        restoreBackup();
+
+        Reply reply = amal.user.get(path);
+
+        assertThat(reply.status() == 503 || reply.body().toString().contains(lostText))
+                .as("%s has status 503 or contains %s; its status is %d", path, lostText, reply.status())
                 .isTrue();
     }
 

@@ -16,6 +16,7 @@ import org.dunmore.weft.server.client.render.Viewer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnreadCountTest extends TwoServerRoom {
     private final SyncClient client = new SyncClient(alice, room);
@@ -194,6 +195,29 @@ class UnreadCountTest extends TwoServerRoom {
         assertUnreadCount(1);
         creator.redactEvent(room, target);
         assertUnreadCount(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a receipt also covers the events that a seal hid when it was sent",
+            withExceptions = AssertionError.class)
+    void messageThatWasSealedAtTheReceiptIsUnreadAfterTheUnseal() {
+        TestUser dave = west.getUser("dave");
+        dave.joinRoom(room);
+        creator.setLevel(room, bob, 100);
+        healServers();
+        dave.sendText(room, "sealed");
+        bob.setSeal(room, "user:" + dave.id(), true);
+        healServers();
+        creator.sendText(room, "visible");
+        if (new SyncClient(alice, room).getUnreadCount() != 1) {
+            throw new IllegalStateException("the seal has not hidden dave's message");
+        }
+        sendReceipt(west.getRoom(room).getLength() - 1);
+
+        creator.setSeal(room, "user:" + dave.id(), false);
+
+        assertUnreadCount(1);
     }
 
     private void sendReceipt(int position) {
