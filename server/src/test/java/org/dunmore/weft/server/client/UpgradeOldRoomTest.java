@@ -11,6 +11,8 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -79,8 +81,10 @@ class UpgradeOldRoomTest extends UpgradeFixture {
         assertThat(readMembership(oldId, member)).isEqualTo("ban");
     }
 
-    @Test
-    void canceledUpgradeReopensARoomThatWasClosedByEventType() {
+    /** A server of 0.4.0 repeats the closing with {@code events_default}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void canceledUpgradeReopensARoomThatWasClosedByEventType(boolean isClosedAgain) {
         String oldId = createRoom("org.dunmore.weft.2", 100);
         ObjectNode levels = (ObjectNode) getState(creator, oldId, EventTypes.POWER_LEVELS);
         putState(
@@ -92,6 +96,14 @@ class UpgradeOldRoomTest extends UpgradeFixture {
                         .at("/events/m.room.message")
                         .asInt(0))
                 .isEqualTo(1);
+        if (isClosedAgain) {
+            ObjectNode closedLevels = (ObjectNode) getState(admin, oldId, EventTypes.POWER_LEVELS);
+            putState(
+                    admin,
+                    oldId,
+                    EventTypes.POWER_LEVELS,
+                    closedLevels.put("events_default", 50).toString());
+        }
         federation.healSplit();
         federation.awaitQuiescence();
 

@@ -25,6 +25,11 @@ record ClosingLevels(Room room, RoomState state) {
                 || (closesByType() && MESSAGE_ENTRIES.stream().noneMatch(this::isOpen));
     }
 
+    /** Release 0.4.0 takes such a room for open. */
+    boolean isClosedOnlyByType() {
+        return isClosed() && isOpen(EVENTS_DEFAULT);
+    }
+
     /** Returns the levels that close the room. A higher level for invites or redactions would cancel concurrent ones. */
     ObjectNode createClosedContent() {
         ObjectNode content = LevelDocument.readContent(room, state).without(CopyMark.PROPERTY);
