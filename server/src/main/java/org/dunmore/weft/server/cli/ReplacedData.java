@@ -23,6 +23,7 @@ import org.dunmore.weft.federation.recovery.LostDirectory;
 import org.dunmore.weft.federation.serverlog.HostedLogMerge;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.client.account.UnverifiedAccounts;
+import org.dunmore.weft.server.client.common.EditedFields;
 import org.dunmore.weft.server.config.MediaConfig;
 import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.DataOwner;
@@ -46,6 +47,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
     private String copyFromDirectory(Path databaseDirectory) {
         restored.applyWrites(UnverifiedAccounts::deleteMarks);
         restored.applyWrites(LogIndex::clearAuthorship);
+        restored.applyWrites(EditedFields::deleteEdits);
         if (!Database.hasDatabase(databaseDirectory)) {
             addUnlistedUploads();
             return formatWarning("there is no previous database");
@@ -69,6 +71,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         Set<MediaId> backupUploadIds = Set.copyOf(MediaDirectory.listEntryIds(new OverlayStore(restored), mediaConfig));
         List<String> failures = new ArrayList<>();
         runStep(() -> LogInbox.copyRecords(source, identity.signingKey(), restored::applyWrites), failures);
+        runStep(() -> restored.applyWrites(target -> EditedFields.copyEdits(source, target)), failures);
         if (!replaced.mayLackWrites()) {
             runStep(
                     () -> DeletedChunks.copyDeletions(source, new OverlayStore(restored), restored::applyWrites),

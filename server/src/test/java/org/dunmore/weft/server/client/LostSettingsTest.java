@@ -10,6 +10,8 @@ import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A user's settings are later than the backup, and the restored server's log has not returned. */
 @Timeout(120)
@@ -17,6 +19,7 @@ class LostSettingsTest {
     private final ApiFixture lost = new ApiFixture("a.test");
     private final User amal = lost.registerUser("amal");
     private final String roomId = amal.createRoom("{}");
+    private final String ignoredPath = "/user/" + amal.id + "/account_data/m.ignored_user_list";
     private final MemoryStore backup = ApiFixture.submitToLoop(
                     () -> CompletableFuture.completedFuture(lost.store.copy()))
             .join();
@@ -61,6 +64,20 @@ class LostSettingsTest {
         user.get(tagsPath).assertBody("{'tags':{'u.changed':{'order':1},'u.lost':{},'u.new':{}}}");
         user.get(directPath).assertBody("{'@bo:a.test':['!a'],'@cy:a.test':['!b']}");
         user.get(profilePath).assertBody("{'displayname':'Amal','avatar_url':'mxc://a.test/a'}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "{'@bo:a.test':{}}", "{'@bo:a.test':{},'@di:a.test':{}}"})
+    void removalOfALostEntrySurvivesTheMerge(String remainingUsers) {
+        amal.put(ignoredPath, "{'ignored_users':{'@bo:a.test':{},'@cy:a.test':{}}}")
+                .assertOk();
+        ApiFixture restored = restoreBackup();
+        String content = "{'ignored_users':" + remainingUsers + "}";
+
+        getUser(restored).put(ignoredPath, content).assertOk();
+        restored.gateway.returnRecords(restored, lost.store);
+
+        getUser(restored).get(ignoredPath).assertBody(content);
     }
 
     @Test

@@ -7,9 +7,9 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.client.common.EditedFields;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A user changes a setting on a restored server, and the lost version of its row returns afterwards. */
@@ -21,9 +21,6 @@ class SettingsMergeTest {
     private final String profilePath = "/profile/" + amal.id;
 
     @Test
-    @ExpectedToFail(
-            value = "a write of this disk's value counts as a removal of every lost setting",
-            withExceptions = AssertionError.class)
     void repeatedWriteKeepsTheLostSettings() {
         ApiFixture restored = restoreBackup();
         requireSuccess(amal.put(ignoredPath, "{'ignored_users':{'@bo:b.test':{}}}"));
@@ -37,9 +34,6 @@ class SettingsMergeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "edits are computed against this disk's version, although the client has the lost one",
-            withExceptions = AssertionError.class)
     void removalByAClientWithTheLostVersionHolds() {
         ApiFixture restored = restoreBackup();
         requireSuccess(amal.put(ignoredPath, "{'ignored_users':{'@bo:b.test':{},'@cy:b.test':{}}}"));
@@ -51,7 +45,6 @@ class SettingsMergeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a merge of a profile updates no member event", withExceptions = AssertionError.class)
     void memberEventHasTheMergedProfile() {
         String roomId = amal.createRoom("{}");
         ApiFixture restored = restoreBackup();
@@ -61,14 +54,13 @@ class SettingsMergeTest {
         restored.pullFrom(lost, roomId);
         restored.gateway.returnRecords(restored, lost.store);
 
+        // Member events are updated by a poll every 500 ms.
+        ApiFixture.awaitScheduledTasks(1000);
         JsonNode member = requireSuccess(getUser(restored).get("/rooms/" + roomId + "/state/m.room.member/" + amal.id));
         assertThat(member.propertyNames()).contains("displayname", "avatar_url");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a backup keeps the edits that were recorded during an earlier recovery",
-            withExceptions = AssertionError.class)
     void editDuringAnEarlierRecoveryUndoesNoLaterChange() {
         ApiFixture.runOnLoop(() -> lost.gateway.mayLackRows = true);
         requireSuccess(amal.put(profilePath + "/displayname", "{'displayname':'Old'}"));
@@ -107,6 +99,7 @@ class SettingsMergeTest {
         return ApiFixture.submitToLoop(() -> {
                     MemoryStore backup = lost.store.copy();
                     new DataLoss(DataLoss.Cause.RESTORED_BACKUP, 0).writeTo(backup);
+                    EditedFields.deleteEdits(backup);
                     ApiFixture restored = new ApiFixture(lost, backup);
                     restored.gateway.mayLackRows = true;
                     restored.gateway.replicatedStore.setLossPredicate(() -> true);

@@ -26,6 +26,9 @@ public final class EditedFields {
     /** The name that stands for every field of a row. */
     public static final String ALL_FIELDS = "\0*";
 
+    /** The name that marks a row whose fields a client has sent together, as one value. */
+    public static final String WHOLE_VALUE = "\0=";
+
     private static final byte[] KEY_PREFIX = Table.DATA_LOSS.createKey(5);
 
     private final KeyValueStore store;
@@ -41,6 +44,20 @@ public final class EditedFields {
                 store.listKeys(createKey()).forEach(store::delete);
             }
         });
+    }
+
+    /** Deletes the edits of a backup, which precede the loss that its restore repairs. */
+    public static void deleteEdits(KeyValueStore restored) {
+        restored.listKeys(KEY_PREFIX).forEach(restored::delete);
+    }
+
+    /** Copies the edits of the data that a restore replaces, whose rows it keeps. */
+    public static void copyEdits(KeyValueStore replaced, KeyValueStore restored) {
+        replaced.copyPrefix(KEY_PREFIX, restored);
+    }
+
+    public boolean hasEdits(String... key) {
+        return store.get(createKey(key)) != null;
     }
 
     /** Returns the names whose values differ between the two objects. */
@@ -71,11 +88,15 @@ public final class EditedFields {
      */
     public ObjectNode mergeFields(ObjectNode preferred, ObjectNode other, String... key) {
         SequencedSet<Integer> hashes = readHashes(key);
-        if (hashes.contains(ALL_FIELDS.hashCode())) {
+        Predicate<String> isEdited = hasEdits(key) ? name -> hashes.contains(name.hashCode()) : preferred::has;
+        // A client that has sent a field of the lost version knew that version, and so has removed its other fields.
+        boolean replacesOther = hashes.contains(WHOLE_VALUE.hashCode())
+                && preferred.propertyNames().stream()
+                        .anyMatch(name ->
+                                isEdited.test(name) && preferred.get(name).equals(other.get(name)));
+        if (replacesOther || hashes.contains(ALL_FIELDS.hashCode())) {
             return preferred;
         }
-        Predicate<String> isEdited =
-                store.get(createKey(key)) == null ? preferred::has : name -> hashes.contains(name.hashCode());
         ObjectNode merged = JsonFields.createObject();
         Stream.concat(
                         preferred.propertyNames().stream().filter(name -> !other.has(name)),

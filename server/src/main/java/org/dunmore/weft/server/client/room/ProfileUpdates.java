@@ -75,7 +75,8 @@ final class ProfileUpdates {
         context.rooms().addTypeListener(EventTypes.MEMBER, (room, event) -> {
             String userId = event.getBody().stateKey();
             if (userId != null && changedUserIds.contains(userId)) {
-                addMember(new Member(userId, room.getId()), 0);
+                Member member = new Member(userId, room.getId());
+                addMember(member, roomLengthsByMember.getOrDefault(member, 0));
             }
         });
         context.feed().addStateListener(this::resumeUpdates);

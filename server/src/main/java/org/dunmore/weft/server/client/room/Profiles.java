@@ -48,6 +48,9 @@ public final class Profiles {
     private final ProfileUpdates updates;
     private final Map<String, Propagation> propagationsByUser = new HashMap<>();
 
+    /** Passes both versions of a profile from the resolver, which must not write to the store, to the listener of the same merge. */
+    private final Map<String, List<ObjectNode>> unmergedProfilesByUser = new HashMap<>();
+
     public Profiles(ServerContext context, RoomAccess rooms, Accounts accounts, RemoteQueries queries) {
         this.rooms = rooms;
         this.accounts = accounts;
@@ -56,6 +59,7 @@ public final class Profiles {
         edits = new EditedFields(context, Table.PROFILES);
         context.gateway().getReplicatedStore().setResolver(Table.PROFILES, this::mergeProfiles);
         updates = new ProfileUpdates(context, this::updateMemberEvent);
+        profiles.addReturnListener(key -> propagateMergedProfile(key[0]));
         queries.addHandler(QUERY_TYPE, query -> {
             String userId = query.getString("user_id");
             if (!accounts.hasUser(userId) && !accounts.canBeInvited(userId)) {
@@ -69,12 +73,29 @@ public final class Profiles {
     private byte @Nullable [] mergeProfiles(Conflict conflict) {
         byte[] preferred = conflict.preferred();
         byte[] other = conflict.other();
-        return preferred == null || other == null || !conflict.authored()
-                ? preferred
-                : JsonFields.serializeValue(edits.mergeFields(
-                        JsonTable.decodeValue(preferred),
-                        JsonTable.decodeValue(other),
-                        JsonTable.decodeKey(conflict.key())));
+        if (preferred == null || other == null || !conflict.authored()) {
+            return preferred;
+        }
+        String userId = JsonTable.decodeKey(conflict.key())[0];
+        ObjectNode profile = JsonTable.decodeValue(preferred);
+        ObjectNode otherProfile = JsonTable.decodeValue(other);
+        ObjectNode merged = edits.mergeFields(profile, otherProfile, userId);
+        if (!merged.equals(profile)) {
+            unmergedProfilesByUser.put(userId, List.of(profile, otherProfile));
+        }
+        return JsonFields.serializeValue(merged);
+    }
+
+    /** Updates the member events that have a version from before a merge. The others may hold a name for their room. */
+    private void propagateMergedProfile(String userId) {
+        List<ObjectNode> unmerged = unmergedProfilesByUser.remove(userId);
+        if (unmerged != null) {
+            updates.recordChange(
+                    userId,
+                    rooms.listJoinedRooms(userId).stream()
+                            .filter(room -> unmerged.stream().anyMatch(profile -> !isOutdated(room, userId, profile)))
+                            .toList());
+        }
     }
 
     public void addRoutes(SessionRouter routes) {

@@ -274,12 +274,16 @@ public final class AccountData {
             throw new MatrixException(405, "M_BAD_JSON", "the server controls account data of type " + type);
         }
         ObjectNode content = JsonFields.parseBody(request).object();
-        // A client that writes this disk's value has removed the settings that only the lost version has.
-        if (content.equals(findContent(userId, parseScope(request), type))) {
-            storeEntry(userId, parseScope(request), type, content, EditedFields.ALL_FIELDS);
-        } else {
-            storeEntry(userId, parseScope(request), type, content);
-        }
+        String scope = parseScope(request);
+        SettingsMap map = SettingsMap.findMap(type);
+        ObjectNode before = Objects.requireNonNullElseGet(findContent(userId, scope, type), JsonFields::createObject);
+        // A client that writes this disk's settings has removed those that only the lost version has, unless it repeats
+        // an edit.
+        boolean removesLostSettings = map != null
+                && map.readSettings(content).equals(map.readSettings(before))
+                && !edits.hasEdits(userId, scope, type);
+        storeEntry(
+                userId, scope, type, content, removesLostSettings ? EditedFields.ALL_FIELDS : EditedFields.WHOLE_VALUE);
         return Response.EMPTY_OBJECT;
     }
 
