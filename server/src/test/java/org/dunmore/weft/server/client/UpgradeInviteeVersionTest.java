@@ -7,13 +7,11 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.Release;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The version of an upgrade of a room to which a user of an earlier release is invited. */
 class UpgradeInviteeVersionTest extends UpgradeFixture {
     @Test
-    @ExpectedToFail(value = "only the servers with a joined user are checked", withExceptions = AssertionError.class)
     void upgradeSelectsAVersionThatAnInviteesServerSupports() {
         String roomId = federation.createRoom(
                 creator, "{'room_version':'org.dunmore.weft.1','invite':['%s']}".formatted(guest.id), member);

@@ -18,7 +18,9 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.ServerContext;
@@ -334,6 +336,7 @@ public final class RoomUpgrades {
     private CompletableFuture<ObjectNode> checkServers(Room room, @Nullable RoomVersion requestedVersion) {
         Set<String> serverNames = new TreeSet<>(room.getServers().getJoinedServers());
         serverNames.remove(context.serverName());
+        serverNames.addAll(listOutdatedInviteeServers(room));
         return services.memberships()
                 .inviteeServers
                 .probeNamedServers(serverNames)
@@ -356,6 +359,19 @@ public final class RoomUpgrades {
                     serverNames.forEach(report.putArray(UNCHECKED_SERVERS)::add);
                     return report;
                 });
+    }
+
+    /** An invitee's server counts only if it has said that it lacks a version, so an invite to an unknown one delays nothing. */
+    private List<String> listOutdatedInviteeServers(Room room) {
+        Set<String> serverNames = room.getCurrentState().selectEvents(StateCategory.INVITE).stream()
+                .filter(invite -> !Declines.isDeclined(context.store(), invite))
+                .map(invite -> Identifiers.getServerName(invite.getStateKey()))
+                .collect(Collectors.toSet());
+        return context.gateway().getPeerStatuses().stream()
+                .filter(peer -> serverNames.contains(peer.name())
+                        && !peer.missingRoomVersions().isEmpty())
+                .map(PeerStatus::name)
+                .toList();
     }
 
     private static @Nullable RoomVersion parseOptionalVersion(@Nullable String identifier) {
