@@ -1,6 +1,8 @@
 package org.dunmore.weft.core.graph;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -21,6 +23,16 @@ public record ChunkReference(int roomNumber, int startPosition, int endPosition,
                 Table.EVICTED_CHUNKS.createKey(roomNumber, position + 1),
                 ChunkReference::decodeRow);
         return last != null && position < last.endPosition ? last : null;
+    }
+
+    /** Returns the chunks of the segment at {@code segmentStart}. */
+    static List<ChunkReference> listReferences(KeyValueStore store, int roomNumber, int segmentStart) {
+        List<ChunkReference> references = new ArrayList<>();
+        store.scan(
+                Table.EVICTED_CHUNKS.createKey(roomNumber, segmentStart),
+                Table.EVICTED_CHUNKS.createKey(roomNumber, segmentStart + Segment.ROW_COUNT),
+                (key, value) -> references.add(decodeRow(key, value)));
+        return references;
     }
 
     /** Decodes a row of {@link Table#EVICTED_CHUNKS}. */

@@ -17,6 +17,7 @@ import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Erasure;
 import org.dunmore.weft.core.event.ErasureProof;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.event.Remnants;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -167,7 +168,7 @@ public final class EvictedHistory {
         return true;
     }
 
-    private static byte[] computeSummary(StoredEvent event) {
+    static byte[] computeSummary(StoredEvent event) {
         if (event.isFlatText()) {
             return new byte[0];
         }
@@ -241,7 +242,18 @@ public final class EvictedHistory {
         setCursor(Math.min(getCursor(), startPosition));
     }
 
-    private void setCursor(int position) {
+    /** Replaces the stubs of this restored room with what {@code source} has for their events. See {@link StubSalvage}. */
+    void salvageStubs(LogSalvage source) {
+        new StubSalvage(store, room, caches.rowWriter(), source).salvageChunks();
+    }
+
+    /** Calls the erasure listeners for the stub at {@code position}, which a restore has erased while no listener existed. */
+    public void notifyErasure(int position, byte[] formerSummary) {
+        StoredEvent event = room.getEvent(position);
+        room.notifyErased(position, new EventBody(event.getSender(), event.getType(), null, formerSummary));
+    }
+
+    void setCursor(int position) {
         store.put(
                 Table.EVICTION_CURSORS.createKey(room.getNumber()),
                 new ByteWriter().writeInt(position).toByteArray());

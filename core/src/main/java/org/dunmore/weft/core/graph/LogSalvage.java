@@ -209,6 +209,19 @@ public final class LogSalvage implements RowContext {
         }
     }
 
+    /** Gives the stubs of {@code holder}, the room in a restored backup, the contents or chunk keys of this log. */
+    public void salvageStubs(Room holder) {
+        holder.getEvictedHistory().salvageStubs(this);
+    }
+
+    ReadableRows getRows() {
+        return rows;
+    }
+
+    List<ChunkReference> listReferences(int segmentStart) {
+        return ChunkReference.listReferences(store, roomNumber, segmentStart);
+    }
+
     /** Writes the room's {@link SalvagedArrival}s to {@code target}, and its {@link SalvagedExpiry} if any event has expired. */
     public void salvageRetention(RoomId roomId, KeyValueStore target) {
         SalvagedArrival.salvageArrivals(store, roomNumber, rows, target, roomId);
@@ -288,7 +301,8 @@ public final class LogSalvage implements RowContext {
     }
 
     /** Returns null if the text is missing or evicted. */
-    private @Nullable EventBody readBody(StoredEvent row) {
+    @Nullable
+    EventBody readBody(StoredEvent row) {
         return row.isEvicted() ? null : readLocalBody(row);
     }
 

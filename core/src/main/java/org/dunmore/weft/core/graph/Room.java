@@ -213,8 +213,12 @@ public final class Room {
         packInvalidator.accept(position);
         if (formerBody.erasure() == null) {
             store.put(Table.UNSCRUBBED_ERASURES.createKey(number, position), new byte[0]);
-            registry.notifyErased(this, position, formerBody);
+            notifyErased(position, formerBody);
         }
+    }
+
+    void notifyErased(int position, EventBody formerBody) {
+        registry.notifyErased(this, position, formerBody);
     }
 
     /** Sets the callback that must drop every encoded pack which holds the position of an event that was just erased. */

@@ -193,6 +193,7 @@ public enum Table {
     ROOM_TOMBSTONES(0xDB, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ROOM_DELETION_TIMERS(0xDC, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     DELETED_MEMBERSHIPS(0xDD, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
+    UNNOTIFIED_ERASURES(0xDE, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
 
     // Read receipts between servers: 0xF4-0xF7, 0xFE
     SIGNED_RECEIPTS(0xF4, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),

@@ -55,6 +55,19 @@ final class StubRestorer {
         });
         erasureScan.setEnabled(true);
         lostChunkScan.setEnabled(true);
+        context.scheduler().scheduleAction(0, this::notifyErasures);
+    }
+
+    /** Runs as a task, because other components add their listeners after this one is constructed. */
+    private void notifyErasures() {
+        for (byte[] key : store.listKeys(Table.UNNOTIFIED_ERASURES.createKey())) {
+            Room room = context.rooms().findRoom(Table.getKeyPart(key, 0));
+            byte[] formerSummary = store.get(key);
+            if (room != null && formerSummary != null) {
+                room.getEvictedHistory().notifyErasure(Table.getKeyPart(key, 1), formerSummary);
+            }
+            store.delete(key);
+        }
     }
 
     boolean hasUnfinishedErasures() {

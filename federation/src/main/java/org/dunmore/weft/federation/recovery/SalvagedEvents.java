@@ -58,12 +58,16 @@ public final class SalvagedEvents {
         LogSalvage.forEachRoom(source, certificates, log -> {
             RoomId roomId = log.findRoomId();
             RoomId storedId = roomId != null ? roomId : log.createSubstituteRoomId();
-            eventCount[0] += salvageRoom(log, storedId, holders.findRoom(storedId), chunk -> {
+            Room holder = holders.findRoom(storedId);
+            if (holder != null) {
+                log.salvageStubs(holder);
+            }
+            eventCount[0] += salvageRoom(log, storedId, holder, chunk -> {
                 appendChunk(target, storedId, chunk);
                 target.commitWritesIfLarge();
             });
             log.salvageRetention(storedId, target);
-            citations.salvageCitations(log, holders.findRoom(storedId), target);
+            citations.salvageCitations(log, holder, target);
             roomVisitor.accept(storedId, log);
             if (roomId == null || log.getUnreadableCount() > 0) {
                 new DamageReport(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -20,9 +21,6 @@ class LostChunkTest extends EvictionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore prefers the backup's stubs to the replaced data's contents",
-            withExceptions = AssertionError.class)
     void restoreKeepsHistoryThatHasReturnedFromASoleArchive() {
         SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
         restartWithSoleArchive();
@@ -34,9 +32,6 @@ class LostChunkTest extends EvictionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a repair copies only the current chunks, and a restore prefers the backup's keys",
-            withExceptions = AssertionError.class)
     void restoreKeepsAChunkThatWasEvictedAgainBeforeBothArchivesWereRepaired() {
         SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
         fixture.redactEvent(0, fixture.getRoom(0).getEvent(300).getId());
@@ -49,12 +44,48 @@ class LostChunkTest extends EvictionFixture {
         }
 
         assertRestoreKeepsAllEventsReadable(backup);
+        assertThat(fixture.getRoom(0).getEvent(300).getErasureProof()).isNotNull();
+        assertThat(fixture.getServer(0).getProcess().disk.listKeys(Table.UNNOTIFIED_ERASURES.createKey()))
+                .isEmpty();
     }
 
     @Test
     @ExpectedToFail(
-            value = "each pass fetches contents from a member, and discards them for lack of signatures",
+            value = "a member returns only the last signature of each run, and a stub needs its own",
             withExceptions = AssertionError.class)
+    void restoreKeepsHistoryThatAWipeHasReturnedFromAMember() {
+        SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        simulation.runFor(180_000);
+        fixture.awaitConvergence(0, 1);
+        killArchives();
+
+        assertRestoreKeepsAllEventsReadable(backup);
+    }
+
+    @Test
+    void restoreKeepsLongTextsAndFinishesAnErasureThatTheBackupHasStarted() {
+        simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 600, 4000));
+        fixture.awaitConvergence(0, 1);
+        evictHistory(0);
+        killArchives();
+        fixture.redactEvent(0, fixture.getRoom(0).getEvent(300).getId());
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
+        fixture.getServer(ARCHIVE_INDEX).start();
+        restartWithSoleArchive();
+        simulation.runUntil(() -> countStubs(0) == 0, 600_000, () -> countStubs(0) + " stubs remain");
+        fixture.getServer(0).getProcess().runAfterSync(() -> {});
+        simulation.runFor(5000);
+        fixture.getServer(ARCHIVE_INDEX).kill();
+
+        assertRestoreKeepsAllEventsReadable(backup);
+        assertThat(fixture.getRoom(0).getEvent(300).getErasureProof()).isNotNull();
+        assertThat(getArchives(0).hasUnfinishedErasures()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "each pass fetches contents from a member", withExceptions = AssertionError.class)
     void lostSoleArchiveCausesNoDownloadThatRestoresNothing() {
         for (int round = 0; round < 4; round++) {
             simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 1000, 4000));
@@ -97,6 +128,9 @@ class LostChunkTest extends EvictionFixture {
         simulation.runFor(120_000);
 
         assertThat(countUnreadableEvents()).as("unreadable events").isZero();
+        // A server that joins verifies each ID and signature.
+        simulation.awaitResult(fixture.getUser(OUTSIDER_INDEX).joinRoom(fixture.roomId(), fixture.getServer(0)));
+        fixture.awaitConvergence(0, OUTSIDER_INDEX);
     }
 
     private long countUnreadableEvents() {
