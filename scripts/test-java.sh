@@ -8,9 +8,11 @@ source scripts/find-jdk.sh
 export LOG_DIRECTORY=build/test/java EXCLUDED_TAGS=
 
 run_part() {
-  local cores_per_fork=16 arguments lab_only=(-Dweft.skip.library.tests -Dweft.skip.server.tests test-compile)
+  local cores_per_fork=16 excluded_tags=$EXCLUDED_TAGS arguments lab_only=(-Dweft.skip.library.tests -Dweft.skip.server.tests test-compile)
   case $1 in
-    lab) cores_per_fork=4 arguments=("${lab_only[@]}" surefire:test) ;;
+    lab) cores_per_fork=4 excluded_tags=${EXCLUDED_TAGS:-longest} arguments=("${lab_only[@]}" surefire:test) ;;
+    # In the order of the other classes, these would end long after them.
+    lab-longest) arguments=("${lab_only[@]}" -Dgroups=longest surefire:test) ;;
     server) cores_per_fork=6 arguments=(-Dweft.skip.library.tests -pl server -am test) ;;
     libraries) arguments=(-pl federation -am test) ;;
     room-version-12 | room-version-weft-1) arguments=("${lab_only[@]}" "surefire:test@$1") ;;
@@ -20,7 +22,7 @@ run_part() {
   # Jazzer only replays its inputs here, so its instrumentation would slow the other tests for nothing.
   # The order starts the longest simulations early.
   mvn -B -Dstyle.color=never "-Dweft.output=target/$1" -Djazzer.hooks=false -Dmaven.test.redirectTestOutputToFile \
-    "-DforkCount=$(($(nproc) / cores_per_fork + 1))" -Dsurefire.runOrder=reversealphabetical "-DexcludedGroups=$EXCLUDED_TAGS" \
+    "-DforkCount=$(($(nproc) / cores_per_fork + 1))" -Dsurefire.runOrder=reversealphabetical "-DexcludedGroups=$excluded_tags" \
     clean "${arguments[@]}" >"$LOG_DIRECTORY/$1.log" 2>&1
   local status=$?
   grep -E '^\[ERROR\]|Tests run:.*Skipped: [0-9]+$|BUILD|Total time' "$LOG_DIRECTORY/$1.log" | sed "s/^\[/[$1:/"
@@ -32,7 +34,7 @@ if [[ ${1-} == --quick ]]; then
   shift
   (($# > 0)) || set -- lab server libraries
 fi
-(($# > 0)) || set -- lab server lint room-version-12 room-version-weft-1 libraries
+(($# > 0)) || set -- lab lab-longest server lint room-version-12 room-version-weft-1 libraries
 mkdir -p $LOG_DIRECTORY
 export -f run_part
-printf '%s\n' "$@" | xargs -P $(($(nproc) / 10 + 1)) -I {} bash -c 'run_part {}'
+printf '%s\n' "$@" | xargs -P $(($(nproc) / 8 + 1)) -I {} bash -c 'run_part {}'

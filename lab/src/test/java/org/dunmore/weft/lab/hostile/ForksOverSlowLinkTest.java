@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Networks and timings with which random runs once missed P4's bound. */
 @Tag("slow")
+@Tag("longest")
 class ForksOverSlowLinkTest {
     private final Map<Integer, RoomId> attackedRoomIds = new HashMap<>();
 

@@ -16,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Generated networks that miss a promise or a guard. {@code ./weft scenario sweep} runs any number of all sizes. */
 @Tag("slow")
+@Tag("longest")
 class GeneratedNetworkTest {
     private static final int MAX_SERVER_COUNT = 24;
 

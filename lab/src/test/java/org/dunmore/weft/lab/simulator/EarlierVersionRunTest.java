@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A class runs in one JVM, so these seeds run beside those of {@link RandomRunTest}. */
 @Tag("slow")
+@Tag("longest")
 class EarlierVersionRunTest {
     @ParameterizedTest
     @EnumSource(names = {"MATRIX_12", "WEFT_1"})
