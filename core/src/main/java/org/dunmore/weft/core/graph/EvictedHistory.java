@@ -222,6 +222,10 @@ public final class EvictedHistory {
         if (reference == null) {
             return;
         }
+        // Members supply no signatures, so a miss must request those before any content.
+        for (int stubPosition = reference.startPosition(); stubPosition < reference.endPosition(); stubPosition++) {
+            var _ = room.getEvent(stubPosition).getSignature();
+        }
         int startPosition = position & -SEGMENT_LENGTH;
         Map<Integer, PackedBody> longBodies = new HashMap<>();
         room.getLog().rewriteSegment(startPosition, event -> {

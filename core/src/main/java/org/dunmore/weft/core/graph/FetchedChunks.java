@@ -37,6 +37,11 @@ public final class FetchedChunks {
     public interface Fetcher {
         /** Returns {@link EvictedContentException#getFetch}. It must not write, and must complete in a later task. */
         CompletableFuture<Boolean> fetchChunk(ChunkReference reference);
+
+        /** Like {@link #fetchChunk}, for a reader that has no use for contents without their signatures. */
+        default CompletableFuture<Boolean> fetchSignedChunk(ChunkReference reference) {
+            return fetchChunk(reference);
+        }
     }
 
     /** Obtains chunks that no room of this store references, and bypasses the cache. */
@@ -103,7 +108,7 @@ public final class FetchedChunks {
         lastRoomNumber = roomNumber;
         entry = findLastEntry(position, needsSignature);
         if (entry == null) {
-            throw new EvictedContentException(roomNumber, position, fetcher.fetchChunk(reference));
+            throw new EvictedContentException(roomNumber, position, needsSignature ? fetcher.fetchSignedChunk(reference) : fetcher.fetchChunk(reference));
         }
         return entry;
     }

@@ -40,7 +40,10 @@ final class ChunkFetcher implements FetchedChunks.Fetcher {
     private final ArchiveAuditor auditor;
     private final Runnable pollRequester;
     private final FetchedChunks cache;
-    private final Map<ByteBuffer, CompletableFuture<Boolean>> fetchesByKey = new HashMap<>();
+    private final Map<FetchKey, CompletableFuture<Boolean>> fetchesByKey = new HashMap<>();
+
+    /** A fetch with {@code needsSignatures} asks no member, so its failure must not fail a reader of contents. */
+    private record FetchKey(ByteBuffer chunkKey, boolean needsSignatures) {}
 
     ChunkFetcher(
             NodeContext context,
@@ -59,11 +62,17 @@ final class ChunkFetcher implements FetchedChunks.Fetcher {
     @Override
     public CompletableFuture<Boolean> fetchChunk(ChunkReference reference) {
         pollRequester.run();
-        return startFetch(reference, true);
+        return startFetch(reference, true, false);
     }
 
-    private CompletableFuture<Boolean> startFetch(ChunkReference reference, boolean isUrgent) {
-        ByteBuffer key = ByteBuffer.wrap(reference.key());
+    @Override
+    public CompletableFuture<Boolean> fetchSignedChunk(ChunkReference reference) {
+        pollRequester.run();
+        return startFetch(reference, true, true);
+    }
+
+    private CompletableFuture<Boolean> startFetch(ChunkReference reference, boolean isUrgent, boolean needsSignatures) {
+        FetchKey key = new FetchKey(ByteBuffer.wrap(reference.key()), needsSignatures);
         CompletableFuture<Boolean> running = fetchesByKey.get(key);
         if (running != null) {
             return running;
@@ -84,20 +93,20 @@ final class ChunkFetcher implements FetchedChunks.Fetcher {
         }
         fetchesByKey.put(key, fetch);
         // A cached chunk that has missed came from a member, so only an archive can add to it.
-        boolean asksMembers = cache.findChunk(reference) == null;
+        boolean asksMembers = !needsSignatures && cache.findChunk(reference) == null;
         // The read that has missed may be inside a scan of the store.
         scheduler.scheduleAction(scheduler.getNow(), () -> {
             new Fetch(reference, listSources(reference, asksMembers).iterator(), isUrgent, finisher).askNextSource();
             if (isUrgent) {
-                readAhead(reference, true);
-                readAhead(reference, false);
+                readAhead(reference, true, needsSignatures);
+                readAhead(reference, false, needsSignatures);
             }
         });
         return fetch;
     }
 
     /** Fetches twice as many chunks in one direction as are cached in the other, so a scan needs few round trips. */
-    private void readAhead(ChunkReference reference, boolean isForward) {
+    private void readAhead(ChunkReference reference, boolean isForward, boolean needsSignatures) {
         long cachedCount = listNeighbors(reference, !isForward).stream()
                 .takeWhile(neighbor -> cache.findChunk(neighbor) != null)
                 .count();
@@ -105,7 +114,7 @@ final class ChunkFetcher implements FetchedChunks.Fetcher {
                 .limit(2 * cachedCount)
                 .filter(neighbor -> cache.findChunk(neighbor) == null)
                 .forEach(neighbor -> {
-                    var _ = startFetch(neighbor, false);
+                    var _ = startFetch(neighbor, false, needsSignatures);
                 });
     }
 

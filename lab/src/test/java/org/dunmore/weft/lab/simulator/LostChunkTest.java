@@ -85,7 +85,6 @@ class LostChunkTest extends EvictionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "each pass fetches contents from a member", withExceptions = AssertionError.class)
     void lostSoleArchiveCausesNoDownloadThatRestoresNothing() {
         for (int round = 0; round < 4; round++) {
             simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 1000, 4000));
