@@ -76,6 +76,12 @@ final class Mirror implements AutoCloseable {
         String mirrored = findNewestName(DataFile.MANIFEST);
         String current = LogFileCheck.findCurrentName(directory);
         usable = mirrored == null || current == null || current.equals(mirrored);
+        // A reduction outlasts a restart, because the tables that the opening writes need parity and not a copy.
+        reduced = usable
+                && mirrored != null
+                && filesByName.keySet().stream().noneMatch(Mirror::isBulkFile)
+                && DataFile.listAllNames(directory).stream()
+                        .anyMatch(name -> isBulkFile(name) && createFile(name).countUncopiedBytes() > 0);
     }
 
     /**

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A start on a full disk leaves each table with a copy or with parity. */
 class FullDiskRestartTest {
@@ -16,9 +15,6 @@ class FullDiskRestartTest {
     Path directory;
 
     @Test
-    @ExpectedToFail(
-            value = "the start copies its new tables, and the first reduction deletes those copies without parity",
-            withExceptions = AssertionError.class)
     void tablesThatAStartWritesHaveParity() throws IOException {
         try (Database database = new Database(directory)) {
             reduceMirror(database);
