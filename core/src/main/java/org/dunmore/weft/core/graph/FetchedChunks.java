@@ -108,7 +108,10 @@ public final class FetchedChunks {
         lastRoomNumber = roomNumber;
         entry = findLastEntry(position, needsSignature);
         if (entry == null) {
-            throw new EvictedContentException(roomNumber, position, needsSignature ? fetcher.fetchSignedChunk(reference) : fetcher.fetchChunk(reference));
+            throw new EvictedContentException(
+                    roomNumber,
+                    position,
+                    needsSignature ? fetcher.fetchSignedChunk(reference) : fetcher.fetchChunk(reference));
         }
         return entry;
     }

@@ -33,6 +33,7 @@ final class MediaResponder implements Connection.StreamWorker {
 
     private final MediaContext context;
     private final MediaFetcher fetcher;
+    private final UncitedFetcher uncitedFetcher;
     private final PathSearches pathSearches;
     private final RemovalChecks removalChecks;
     private final Connection connection;
@@ -50,12 +51,14 @@ final class MediaResponder implements Connection.StreamWorker {
     MediaResponder(
             MediaContext context,
             MediaFetcher fetcher,
+            UncitedFetcher uncitedFetcher,
             PathSearches pathSearches,
             RemovalChecks removalChecks,
             Connection connection,
             RepetitionBudget budget) {
         this.context = context;
         this.fetcher = fetcher;
+        this.uncitedFetcher = uncitedFetcher;
         this.pathSearches = pathSearches;
         this.removalChecks = removalChecks;
         this.connection = connection;
@@ -156,10 +159,26 @@ final class MediaResponder implements Connection.StreamWorker {
         Runnable missingFileHandler = request instanceof ManifestRequest || uncitedFiles.isUpload(id)
                 ? () -> sendStatus(request, Status.UNAVAILABLE)
                 : () -> handleMissingFile(request, citation);
-        if (uncitedFiles.getUploadStatus(id) == Status.AVAILABLE || uncitedFiles.findGrantor(id) != null) {
+        if (uncitedFiles.getUploadStatus(id) == Status.AVAILABLE) {
+            readFile(request, missingFileHandler);
+        } else if (uncitedFiles.findGrantor(id) == null) {
+            missingFileHandler.run();
+        } else if (request instanceof RangeRequest) {
+            // The request for the manifest has confirmed the grant for this transfer.
             readFile(request, missingFileHandler);
         } else {
-            missingFileHandler.run();
+            Peer peer = connection.getPeer();
+            heldCount++;
+            var _ = uncitedFetcher
+                    .confirmGrant(id, peer.getName(), getHoldMillis(peer))
+                    .thenAccept(isGranted -> {
+                        heldCount--;
+                        if (isGranted) {
+                            readFile(request, missingFileHandler);
+                        } else {
+                            missingFileHandler.run();
+                        }
+                    });
         }
     }
 

@@ -337,7 +337,7 @@ public final class MediaService {
                                 : Math.ceilDiv(
                                         SHARED_REPETITION_RATE,
                                         context.peers().getSites().getOwnSiteSize())));
-        return new MediaResponder(context, fetcher, pathSearches, removalChecks, connection, budget);
+        return new MediaResponder(context, fetcher, uncitedFetcher, pathSearches, removalChecks, connection, budget);
     }
 
     private void addCitations(Room room, StoredEvent event, Predicate<Citation> isIndexed) {

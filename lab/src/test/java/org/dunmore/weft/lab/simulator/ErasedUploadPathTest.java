@@ -11,7 +11,6 @@ import org.dunmore.weft.federation.media.MediaReader;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The operator's erasure of an uncited upload binds each member that can reach its origin. */
 class ErasedUploadPathTest {
@@ -20,9 +19,6 @@ class ErasedUploadPathTest {
     private final List<MediaService> services = new ArrayList<>();
 
     @Test
-    @ExpectedToFail(
-            value = "a member supplies its cached copy without asking the origin",
-            withExceptions = AssertionError.class)
     void memberThatIsConnectedToTheOriginSuppliesNoErasedUpload() {
         List<MemoryMediaFiles> files = new ArrayList<>();
         for (SimulatedServer server : simulation.getServers()) {
