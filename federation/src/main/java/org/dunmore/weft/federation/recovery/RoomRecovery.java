@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +116,10 @@ public final class RoomRecovery implements RecoveryGate {
 
     private final Map<Peer, PeerComparison> comparisons = new LinkedHashMap<>();
     private final Map<Peer, Long> firstKnownMillis = new HashMap<>();
+
+    /** The peers that have sent a list without {@link RoomList#DIRECTORY_LOST}. */
+    private final Set<Peer> peersWithDirectory = new HashSet<>();
+
     private final List<Waiter> waiters = new ArrayList<>();
     private final AuthoredEvents authoredEvents = new AuthoredEvents();
 
@@ -434,9 +439,16 @@ public final class RoomRecovery implements RecoveryGate {
         return switch (message) {
             case RoomListRequest request ->
                 lister.sendRoomList(
-                        connection, request, scheduler.getNow() - requireNonNull(firstKnownMillis.get(peer)));
+                        connection,
+                        request,
+                        lostDirectory.isLost()
+                                ? RoomList.DIRECTORY_LOST
+                                : scheduler.getNow() - requireNonNull(firstKnownMillis.get(peer)));
             case RoomProofRequest request -> lister.sendRoomProof(connection, request.roomId());
             case RoomList page -> {
+                if (page.knownForMillis() != RoomList.DIRECTORY_LOST) {
+                    peersWithDirectory.add(peer);
+                }
                 if (page.knownForMillis() > getUptimeMillis() && startedWithoutPeers && !hasAnyList()) {
                     suspectLoss();
                 }
@@ -589,7 +601,8 @@ public final class RoomRecovery implements RecoveryGate {
                 (waiting || awaitsStorage) && !network.isStorageAvailable() && completeness.getIncompleteCount() > 0;
         serving |= !waiting;
         if (uncomparedPeers.isActive()) {
-            if (uncomparedPeers.hasTimedOut() || network.matchesAllSeeds(this::hasListed)) {
+            if (uncomparedPeers.hasTimedOut()
+                    || network.matchesAllSeeds(seed -> hasListed(seed) && peersWithDirectory.contains(seed))) {
                 lostDirectory.endWait();
             }
             recordComparedPeers();

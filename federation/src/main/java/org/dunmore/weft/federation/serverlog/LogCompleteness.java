@@ -113,6 +113,12 @@ final class LogCompleteness {
         storeProgress();
     }
 
+    /** Returns whether the key of {@code name} is revoked, or the wait has ended without its answer. */
+    boolean isAbandoned(String name) {
+        Peer peer = directory.findPeer(name);
+        return isRevoked(name) || (recovery.hasTimedOut() && (peer == null || recovery.isUncompared(peer)));
+    }
+
     private boolean isCurrent() {
         return Objects.equals(lossId, recovery.findLossId());
     }

@@ -2,7 +2,6 @@ package org.dunmore.weft.federation.serverlog;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -230,7 +229,9 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     @Override
     public boolean mayBeRolledBack() {
-        return !recovered && !Collections.disjoint(uncomparedReplicaNames, roster.listNames());
+        return !recovered
+                && roster.listNames().stream()
+                        .anyMatch(name -> uncomparedReplicaNames.contains(name) && !completeness.isAbandoned(name));
     }
 
     @Override

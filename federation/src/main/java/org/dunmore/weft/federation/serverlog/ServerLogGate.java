@@ -36,7 +36,10 @@ public interface ServerLogGate {
     /** Returns whether this disk has been compared with a complete replica since the start, and nothing can still return. */
     boolean isVerified();
 
-    /** Returns whether this disk had replicas at its start, and none of them has yet ruled out a rollback. */
+    /**
+     * Returns whether this disk had replicas at its start, and none of them has yet ruled out a rollback. A revoked replica
+     * does not count, nor does one that had not answered when a loss was accepted.
+     */
     boolean mayBeRolledBack();
 
     /** Returns whether this disk has lost data, and the log of a previous key, which may revoke its credentials, is locked. */

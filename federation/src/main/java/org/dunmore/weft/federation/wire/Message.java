@@ -291,11 +291,14 @@ public sealed interface Message {
      * Answers a {@link RoomListRequest}.
      *
      * @param nextCursor 0 on the last page. Every other page is full.
-     * @param knownForMillis how long the sender has known of the receiver; very large if since before its own start
+     * @param knownForMillis how long the sender has known of the receiver; very large if since before its own start, or {@link #DIRECTORY_LOST}
      * @param departedIndexes the entries of {@code rooms} that the sender has left, so that its copies may be outdated
      */
     record RoomList(List<ListedRoom> rooms, int nextCursor, long knownForMillis, List<Integer> departedIndexes)
             implements RecoveryMessage {
+        /** The sender has lost its directory, so it may lack servers that know the receiver. */
+        public static final long DIRECTORY_LOST = -1;
+
         public static final int MAX_ROOMS = 256;
     }
 

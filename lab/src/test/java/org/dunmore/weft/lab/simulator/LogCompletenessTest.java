@@ -193,6 +193,22 @@ class LogCompletenessTest {
         assertThat(owner.getLog().mayRowsReturn()).isFalse();
     }
 
+    @Test
+    void acceptedLossEndsTheWaitForARollbackCheck() {
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        others.forEach(SimulatedServer::cutPower);
+        owner.restartServer(_ -> server.restoreBackup(backup));
+        simulation.runFor(30_000);
+        assertThat(owner.getLog().mayBeRolledBack()).isTrue();
+
+        server.getProcess().runTask(server.getNode().getRecovery()::acceptLoss);
+        simulation.runFor(30_000);
+        assertThat(owner.getLog().mayBeRolledBack()).isFalse();
+
+        owner.restartServer(_ -> {});
+        assertThat(owner.getLog().mayBeRolledBack()).isFalse();
+    }
+
     private void awaitCompleteLog() {
         simulation.runUntil(
                 () -> !owner.getLog().mayLackRows(),

@@ -11,15 +11,11 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What ends the wait of a server whose disk was lost, and whose only replica is stopped. */
 @Tag("slow")
 class RecoveryWaitEndTest extends FederationFixture {
     @Test
-    @ExpectedToFail(
-            value = "the check for a rollback awaits a replica also after an accepted loss",
-            withExceptions = AssertionError.class)
     void acceptedLossEndsALostLogin() throws Exception {
         addSouth();
         awaitReplication("north");
@@ -42,9 +38,6 @@ class RecoveryWaitEndTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the list of a seed ends the wait although that seed has lost its directory too",
-            withExceptions = AssertionError.class)
     void wipedSeedDoesNotEndTheWait() throws Exception {
         addSouth();
         federation.addServer("east");
