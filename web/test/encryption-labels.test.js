@@ -210,6 +210,21 @@ test("a password change on another device deletes the drafts and keys", async ()
   );
 });
 
+test("a tab that learns of a password change after a new login deletes nothing", async () => {
+  const { users, userPages } = await createChat();
+  const [page] = userPages;
+  await page.locator("#draft").fill("secret draft");
+  // A page gets no storage event for its own write, like a frozen tab for that of another one.
+  await page.evaluate(() => {
+    const key = Object.keys(localStorage).find((name) => localStorage.getItem(name).includes("access_token"));
+    localStorage.setItem(key, `${localStorage.getItem(key)} `);
+  });
+  const auth = { type: "m.login.password", identifier: { type: "m.id.user", user: users[0].id }, password: PASSWORD };
+  await users[0].callApi("POST", "/account/password", { new_password: "battery staple", auth });
+  await waitUntil("the login has ended", () => page.getByLabel("User name").isVisible());
+  assert.match(await page.evaluate(() => JSON.stringify(localStorage)), /secret draft/);
+});
+
 test("each message names the member whose device has no key to claim", async () => {
   const { users, userPages, roomId } = await createChat();
   const [page] = userPages;

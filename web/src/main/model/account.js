@@ -5,7 +5,7 @@ import { toText } from "./events.js";
 import { deleteAllFiles } from "./file-storage.js";
 import { InputError } from "./input-error.js";
 import { deleteKeyStores } from "./key-store.js";
-import { deleteValues, endSession, ownUserId, startSession } from "./storage.js";
+import { deleteValues, endSession, isSessionCurrent, ownUserId, startSession } from "./storage.js";
 
 const TOKEN_STAGE = "m.login.registration_token";
 const DEVICE_OPTIONS = { initial_device_display_name: "Weft web" };
@@ -90,7 +90,10 @@ function deleteUserData() {
   history.replaceState(null, "", "/");
 }
 
-setRevocationHandler(deleteUserData);
+setRevocationHandler(() => {
+  // A tab that was frozen can learn of its login's end after another tab has logged in again.
+  if (isSessionCurrent()) deleteUserData();
+});
 
 export async function fetchDisplayName() {
   return toText((await fetchOptional(encodePath`/profile/${ownUserId}`))?.displayname);

@@ -46,7 +46,7 @@ export function endSession(noticeKey) {
   notifyChange();
 }
 
-function isSessionCurrent() {
+export function isSessionCurrent() {
   return localStorage.getItem(SESSION_KEY) === storedSession;
 }
 
