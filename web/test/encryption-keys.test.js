@@ -104,10 +104,9 @@ test("after an expired login, the history stays readable and a queued message is
   const earlierStores = await listKeyStores(page);
   page.link.setUp(false);
   await sendText(page, "secret queued");
-  const auth = { type: "m.login.password", identifier: { type: "m.id.user", user: users[0].id }, password: PASSWORD };
-  await users[0].callApi("POST", "/account/password", { new_password: "battery staple", auth });
+  await users[0].callApi("POST", "/logout/all", {});
   page.link.setUp(true);
-  await submitLogin(page, users[0].id, "battery staple");
+  await submitLogin(page, users[0].id, PASSWORD);
   await waitForEvent(page, "secret old");
   await waitForEvent(partnerPage, "secret queued");
   await assertCiphertext(users[1], roomId, 2);
