@@ -256,6 +256,7 @@ public enum Table {
     // Reports of all servers: 0xF8-0xFB
     REPORTS(0xF8, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     LAST_CONTACTS(0xF9, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
+    ABSENCE_DURATIONS(0xFB, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
 
     // Disk repair: 0x98-0x9D
     DAMAGE_REPORTS(0x98, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),

@@ -61,7 +61,7 @@ final class RoomArchive {
         this.context = context;
         this.storageAvailable = storageAvailable;
         this.importListener = importListener;
-        absentServers = new AbsentServers(context.scheduler(), directory);
+        absentServers = new AbsentServers(context.scheduler(), context.store(), storageAvailable, directory);
         index = new ChunkIndex(context.store());
         importer = new ChunkImporter(context, index, replicator, this::handleImported);
         alarm = new Alarm(context.scheduler(), this::runSteps);

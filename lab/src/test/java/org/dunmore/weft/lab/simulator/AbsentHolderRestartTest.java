@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The running time for which a room's only other server has been unreachable outlasts a restart. */
 class AbsentHolderRestartTest {
     private static final long UPTIME_MILLIS = 13 * 3_600_000L;
 
     @Test
-    @ExpectedToFail(value = "each start resets the time of an absence", withExceptions = AssertionError.class)
     void roomOfADeadServerSurvivesAWipeAfterADayWithARestart() {
         Simulation simulation = new Simulation(1, 3);
         simulation.enableServerLogs();
