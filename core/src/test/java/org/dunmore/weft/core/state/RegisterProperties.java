@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.state;
 
+import org.dunmore.weft.core.auth.Membership;
 import static org.dunmore.weft.core.state.RegisterChange.CREATOR;
 import static org.dunmore.weft.core.state.RegisterChange.USERS;
 import static org.dunmore.weft.core.state.RegisterChange.banUser;
@@ -142,9 +143,18 @@ final class RegisterProperties {
             // membership.
             boolean isReplacedJoin = history.version == RoomVersion.WEFT_3
                     && change.kind() == Kind.JOIN
-                    && !history.getState().eventIndexes.contains(node.index());
+                    && !history.getState().eventIndexes.contains(node.index())
+ && (history.getState().getMembership(change.sender()) != Membership.JOIN || valid.stream().anyMatch(other -> isRejoin(other, node)));
             recordViolation((isRemoved && !isReplacedJoin) || (isSupported && isDemoted), Property.REVOCATION, node);
         }
+    }
+
+    private static boolean isRejoin(Node node, Node join) {
+        RegisterChange change = node.changes().getFirst();
+        return node.index() != join.index()
+                && change.kind() == Kind.JOIN
+                && change.sender().equals(join.changes().getFirst().sender())
+                && node.past().get(join.index());
     }
 
     /** Returns whether {@code node} changes the default after {@code user} got an entry. In WEFT_2 that still revokes. */

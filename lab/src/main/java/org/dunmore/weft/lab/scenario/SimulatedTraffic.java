@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.scenario;
 
+import org.dunmore.weft.lab.hostile.Behavior;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +36,9 @@ final class SimulatedTraffic {
 
     private static final long SETUP_TIMEOUT_MILLIS = 600_000;
 
+    private static final Set<String> ENDLESS_WRITERS = Set.of(
+            Behavior.BACKDATE_AFTER_BAN.toString(), Behavior.FORK_FLOOD.toString(), Behavior.STATE_FORK_FLOOD.toString());
+
     private record LiveEvent(int origin, long sentMicros) {}
 
     /** A fill of more rooms is uneven, as in a real run, and has about {@link #RUNS_PER_ROOM} shorter runs in each. */
@@ -47,6 +52,7 @@ final class SimulatedTraffic {
 
     private final Simulation simulation;
     private final Population population;
+    private final Map<Integer, String> hostileBehaviors;
     private final TextGenerator text;
     private final WeightedSampler roomSampler;
     private final List<WeightedSampler> senderSamplers;
@@ -57,7 +63,8 @@ final class SimulatedTraffic {
     private int loadGeneration;
     private long liveEventCount;
 
-    SimulatedTraffic(Simulation simulation, Population population, Traffic traffic) {
+    SimulatedTraffic(Simulation simulation, Population population, Traffic traffic, Map<Integer, String> hostileBehaviors) {
+        this.hostileBehaviors = hostileBehaviors;
         this.simulation = simulation;
         this.population = population;
         gapMeter = new GapMeter(population, () -> simulation.getNowMillis() * 1000);
@@ -124,8 +131,8 @@ final class SimulatedTraffic {
     }
 
     /**
-     * Runs until the honest servers in contact have equal tips in every room. Running hostile members may write without end, so in
-     * their rooms each honest server needs only the tips that the others had at the start.
+     * Runs until the honest servers in contact have equal tips in every room. A running member that backdates or forks writes without end, so in
+     * its rooms each honest server needs only the tips that the others had at the start.
      */
     void awaitEqualTips(long timeoutMillis) {
         for (Population.Room room : population.rooms()) {
@@ -136,9 +143,9 @@ final class SimulatedTraffic {
                     // After a disk loss, no member in contact has a copy of the room.
                     continue;
                 }
-                boolean hasHostileMember = room.servers().stream()
+                boolean hasEndlessWriter = room.servers().stream()
                         .anyMatch(server ->
-                                !population.isHonest(server) && getTopology().isRunning(server));
+                                ENDLESS_WRITERS.contains(hostileBehaviors.getOrDefault(server, "")) && getTopology().isRunning(server));
                 List<EventId> tipIds = members.stream()
                         .flatMap(server -> Stream.ofNullable(server.findRoom(getRoomId(room))))
                         .flatMap(held -> held.getTipIds().stream())
@@ -146,7 +153,7 @@ final class SimulatedTraffic {
                         .toList();
                 simulation.runUntil(
                         () -> simulation.hasConverged(getRoomId(room), members)
-                                || (hasHostileMember
+                                || (hasEndlessWriter
                                         && members.stream()
                                                 .allMatch(server -> tipIds.stream()
                                                         .allMatch(id -> server.hasEvent(getRoomId(room), id)))),

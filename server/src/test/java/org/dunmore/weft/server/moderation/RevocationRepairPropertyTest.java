@@ -383,7 +383,7 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         StateEvent current = state.get(revocation.getType(), revocation.getStateKey());
         long level = state.getPowerLevels().getUserLevel(revocation.getSender());
         return (current == null || !current.hasInLineage(revocation))
-                && (!listRevocationsOfSender(revocation).isEmpty()
+                && (listRevocationsOfSender(revocation).stream().anyMatch(other -> descendsFrom(repair, other))
                         || state.getMembership(revocation.getSender()) != Membership.JOIN
                         || level < 50
                         || level <= state.getPowerLevels().getUserLevel(target));
