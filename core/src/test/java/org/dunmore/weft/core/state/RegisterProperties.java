@@ -1,6 +1,5 @@
 package org.dunmore.weft.core.state;
 
-import org.dunmore.weft.core.auth.Membership;
 import static org.dunmore.weft.core.state.RegisterChange.CREATOR;
 import static org.dunmore.weft.core.state.RegisterChange.USERS;
 import static org.dunmore.weft.core.state.RegisterChange.banUser;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.state.RegisterChange.Kind;
 import org.dunmore.weft.core.state.RegisterHistory.Node;
@@ -144,7 +144,8 @@ final class RegisterProperties {
             boolean isReplacedJoin = history.version == RoomVersion.WEFT_3
                     && change.kind() == Kind.JOIN
                     && !history.getState().eventIndexes.contains(node.index())
- && (history.getState().getMembership(change.sender()) != Membership.JOIN || valid.stream().anyMatch(other -> isRejoin(other, node)));
+                    && (history.getState().getMembership(change.sender()) != Membership.JOIN
+                            || valid.stream().anyMatch(other -> isRejoin(other, node)));
             recordViolation((isRemoved && !isReplacedJoin) || (isSupported && isDemoted), Property.REVOCATION, node);
         }
     }

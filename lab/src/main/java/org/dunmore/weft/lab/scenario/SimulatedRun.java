@@ -78,7 +78,8 @@ final class SimulatedRun {
         this.options = options;
         simulation = new Simulation(scenario.cluster().seed, scenario.cluster().serverCount);
         network = simulation.getNetwork();
-        traffic = new SimulatedTraffic(simulation, scenario.population(), scenario.traffic(), scenario.cluster().hostileBehaviors);
+        traffic = new SimulatedTraffic(
+                simulation, scenario.population(), scenario.traffic(), scenario.cluster().hostileBehaviors);
         usage = new SimulatedUsage(simulation);
         simulatedLinks = new SimulatedLinks(simulation, options.scale);
         links = scenario.createLinkTable();

@@ -1,12 +1,11 @@
 package org.dunmore.weft.lab.scenario;
 
-import org.dunmore.weft.lab.hostile.Behavior;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -17,6 +16,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.lab.hostile.Behavior;
 import org.dunmore.weft.lab.load.GapMeter;
 import org.dunmore.weft.lab.load.LatencyRecorder;
 import org.dunmore.weft.lab.load.Population;
@@ -37,7 +37,9 @@ final class SimulatedTraffic {
     private static final long SETUP_TIMEOUT_MILLIS = 600_000;
 
     private static final Set<String> ENDLESS_WRITERS = Set.of(
-            Behavior.BACKDATE_AFTER_BAN.toString(), Behavior.FORK_FLOOD.toString(), Behavior.STATE_FORK_FLOOD.toString());
+            Behavior.BACKDATE_AFTER_BAN.toString(),
+            Behavior.FORK_FLOOD.toString(),
+            Behavior.STATE_FORK_FLOOD.toString());
 
     private record LiveEvent(int origin, long sentMicros) {}
 
@@ -63,7 +65,8 @@ final class SimulatedTraffic {
     private int loadGeneration;
     private long liveEventCount;
 
-    SimulatedTraffic(Simulation simulation, Population population, Traffic traffic, Map<Integer, String> hostileBehaviors) {
+    SimulatedTraffic(
+            Simulation simulation, Population population, Traffic traffic, Map<Integer, String> hostileBehaviors) {
         this.hostileBehaviors = hostileBehaviors;
         this.simulation = simulation;
         this.population = population;
@@ -144,8 +147,8 @@ final class SimulatedTraffic {
                     continue;
                 }
                 boolean hasEndlessWriter = room.servers().stream()
-                        .anyMatch(server ->
-                                ENDLESS_WRITERS.contains(hostileBehaviors.getOrDefault(server, "")) && getTopology().isRunning(server));
+                        .anyMatch(server -> ENDLESS_WRITERS.contains(hostileBehaviors.getOrDefault(server, ""))
+                                && getTopology().isRunning(server));
                 List<EventId> tipIds = members.stream()
                         .flatMap(server -> Stream.ofNullable(server.findRoom(getRoomId(room))))
                         .flatMap(held -> held.getTipIds().stream())

@@ -68,7 +68,7 @@ class SearchTest {
     }
 
     @Test
-    void editMatchesByItsNewText() {
+    void editMatchesByItsNewTextAndByItsBody() {
         String originalId = amal.sendText(roomId, "soap").getString("event_id");
         String edit =
                 "{'body':'%s','m.new_content':{'body':'%s'},'m.relates_to':{'rel_type':'m.replace','event_id':'%s'}}";
@@ -77,7 +77,7 @@ class SearchTest {
         amal.put(roomPath + "/send/m.room.message/edit2", edit.formatted("* water", "rice", originalId))
                 .assertOk();
 
-        assertThat(searchBodies(amal)).containsExactly("* (edited)");
+        assertThat(searchBodies(amal)).containsExactly("* water", "* (edited)");
     }
 
     @Test

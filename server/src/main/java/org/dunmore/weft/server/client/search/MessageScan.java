@@ -190,7 +190,7 @@ public final class MessageScan {
         String text = content.path(property).stringValue("");
         return body.stateKey() == null
                         && content.at("/m.relates_to/rel_type").stringValue("").equals(Relation.REPLACE)
-                ? content.path("m.new_content").path(property).stringValue(text)
+                ? text + "\n" + content.path("m.new_content").path(property).stringValue("")
                 : text;
     }
 }
