@@ -31,8 +31,38 @@ class RegisterAppendTest {
         assertBanSurvives(RoomVersion.WEFT_2);
     }
 
+    @Test
+    void banAfterAHealOfFourSidesSurvivesARestart() {
+        assertBanSurvivesRestart(RoomVersion.WEFT_3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the ban is appended without a check, and the resolution after the restart cancels it",
+            withExceptions = AssertionError.class)
+    void banAfterAHealOfFourSidesSurvivesARestartInWeft2() {
+        assertBanSurvivesRestart(RoomVersion.WEFT_2);
+    }
+
     private static void assertBanSurvives(RoomVersion version) {
         RegisterHistory room = new RegisterHistory(version, 1);
+        room.appendChain(banAfterHeal(room), setLevel(CREATOR, "redact", 60));
+
+        assertThat(room.getState().getMembership(MEMBER)).isEqualTo(Membership.BAN);
+    }
+
+    /** A restart resolves a small room from its root. */
+    private static void assertBanSurvivesRestart(RoomVersion version) {
+        RegisterHistory room = new RegisterHistory(version, 1);
+        banAfterHeal(room);
+        room.graph.commit();
+
+        assertThat(new StateGraph(room.store, 1).getState(room.frontier).getMembership(MEMBER))
+                .isEqualTo(Membership.BAN);
+    }
+
+    /** Returns the event at which the sides forked. */
+    private static int banAfterHeal(RegisterHistory room) {
         room.admitUsers("public", _ -> true);
         int base = room.appendAfterAll(setLevel(CREATOR, BYSTANDER, 60));
         room.appendChain(base, setLevel(DEPUTY, MEMBER, 75));
@@ -41,9 +71,6 @@ class RegisterAppendTest {
         room.appendAfterAll(setLevel(MODERATOR, MEMBER, 30));
         room.appendChain(base, banUser(CREATOR, ADMIN));
         room.appendAfterAll(banUser(BYSTANDER, MEMBER));
-
-        room.appendChain(base, setLevel(CREATOR, "redact", 60));
-
-        assertThat(room.getState().getMembership(MEMBER)).isEqualTo(Membership.BAN);
+        return base;
     }
 }
