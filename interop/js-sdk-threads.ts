@@ -23,8 +23,10 @@ const threads: Record<string, { length: number; bodies: string[] }> = {};
 for (const thread of room.getThreads()) {
   await waitUntil(() => thread.initialEventsFetched);
   while (await client.paginateEventTimeline(thread.liveTimeline, { backwards: true, limit: 7 })) {}
+  const earlierLength = thread.length;
   const { event_id: replyId } = await client.sendTextMessage(roomId, thread.id, "live reply");
-  await waitUntil(() => thread.findEventById(replyId)?.status === null);
+  // After the echo, the SDK drops its pending count, and takes the new one from a request for the root.
+  await waitUntil(() => thread.findEventById(replyId)?.status === null && thread.length > earlierLength);
   const messages = thread.events.filter((event) => !event.isRelation("m.replace"));
   threads[thread.id] = { length: thread.length, bodies: messages.map((event) => event.getContent().body) };
 }

@@ -13,7 +13,11 @@ run_part() {
     lab) cores_per_fork=4 excluded_tags=${EXCLUDED_TAGS:-longest} arguments=("${lab_only[@]}" surefire:test) ;;
     # In the order of the other classes, these would end long after them.
     lab-longest) arguments=("${lab_only[@]}" -Dgroups=longest surefire:test) ;;
-    server) cores_per_fork=6 arguments=(-Dweft.skip.library.tests -pl server -am test) ;;
+    server)
+      cores_per_fork=6 excluded_tags=${EXCLUDED_TAGS:-uncontended} arguments=(-Dweft.skip.library.tests -pl server -am test)
+      ;;
+    # These need a core for themselves, so they start last, when the stages with real servers have mostly ended.
+    uncontended) arguments=(-Dweft.skip.library.tests -Dgroups=uncontended -pl server -am test) ;;
     libraries) arguments=(-pl federation -am test) ;;
     room-version-12 | room-version-weft-1) arguments=("${lab_only[@]}" "surefire:test@$1") ;;
     lint) arguments=(-Plint test-compile) ;;
@@ -34,7 +38,7 @@ if [[ ${1-} == --quick ]]; then
   shift
   (($# > 0)) || set -- lab server libraries
 fi
-(($# > 0)) || set -- lab lab-longest server lint room-version-12 room-version-weft-1 libraries
+(($# > 0)) || set -- lab lab-longest server lint room-version-12 room-version-weft-1 libraries uncontended
 mkdir -p $LOG_DIRECTORY
 export -f run_part
 printf '%s\n' "$@" | xargs -P $(($(nproc) / 8 + 1)) -I {} bash -c 'run_part {}'

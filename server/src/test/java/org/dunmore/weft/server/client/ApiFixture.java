@@ -236,6 +236,12 @@ final class ApiFixture implements TimeSource, CommitGate {
                 .orTimeout(60, TimeUnit.SECONDS);
     }
 
+    /** Copies the store between two tasks of the event loop, whose timers write to it. */
+    MemoryStore copyStore() {
+        return CompletableFuture.supplyAsync(store::copy, EVENT_LOOP.inEventLoop() ? Runnable::run : EVENT_LOOP)
+                .join();
+    }
+
     /** Waits until the event loop has no queued task. Returns at once on the event loop. */
     private static void awaitIdleLoop() {
         boolean isIdle = EVENT_LOOP.inEventLoop();

@@ -285,8 +285,7 @@ class ApplicationServiceTest {
     @Test
     void oldOrLostCursorsRepeatNoAcknowledgedEvent() throws InterruptedException {
         for (boolean hasOldCursors : List.of(true, false)) {
-            MemoryStore oldData = ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(server.store.copy()))
-                    .join();
+            MemoryStore oldData = server.copyStore();
             takeTextsUntil(amal, "acknowledged");
             openTransaction(amal, "pending");
             ApiFixture.runOnLoop(() -> {

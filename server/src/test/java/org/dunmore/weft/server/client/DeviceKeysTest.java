@@ -41,7 +41,7 @@ class DeviceKeysTest {
     void undetectedRollbackReissuesNoKey() {
         bo.uploadKeys("fallback_keys", "fallback").assertOk();
         bo.uploadKeys("one_time_keys", "a").assertOk();
-        MemoryStore snapshot = server.store.copy();
+        MemoryStore snapshot = server.copyStore();
         assertThat(amal.claimKey(bo)).isEqualTo("a");
         restoreServer(snapshot);
 
@@ -53,7 +53,7 @@ class DeviceKeysTest {
     void keysWithoutFallbackOutlastRestartButNotRestore() {
         bo.uploadKeys("one_time_keys", "a", "b").assertOk();
         server.restartServer();
-        MemoryStore backup = server.store.copy();
+        MemoryStore backup = server.copyStore();
         assertThat(amal.claimKey(bo)).isEqualTo("a");
         restoreServer(server.addReplacedLog(server.store, backup));
 
@@ -122,22 +122,22 @@ class DeviceKeysTest {
     @Test
     void outdatedReplicaReturnsNoAcknowledgedMessage() {
         amal.sendMessage(bo, "first");
-        MemoryStore replica = server.store.copy();
+        MemoryStore replica = server.copyStore();
         assertThat(bo.readMessages()).containsExactly("first");
         assertThat(bo.readMessages()).isEmpty();
-        restoreServer(server.addReplacedLog(replica, server.store.copy()));
+        restoreServer(server.addReplacedLog(replica, server.copyStore()));
         assertThat(bo.readMessages()).isEmpty();
     }
 
     @Test
     void tokenAcknowledgesNoMessageThatReturnsLater() {
-        MemoryStore backup = server.store.copy();
+        MemoryStore backup = server.copyStore();
         amal.sendMessage(bo, "lost");
         server.nowMillis += 1000;
         ApiFixture restored = restoreServer(backup);
         amal.sendMessage(bo, "later");
         assertThat(bo.readMessages()).containsExactly("later");
-        restoreServer(server.addReplacedLog(server.store, restored.store.copy()));
+        restoreServer(server.addReplacedLog(server.store, restored.copyStore()));
         assertThat(bo.readMessages()).contains("lost");
     }
 

@@ -246,7 +246,6 @@ class IncompleteLogTest {
     }
 
     private static MemoryStore copyStore(ApiFixture server) {
-        return ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(server.store.copy()))
-                .join();
+        return server.copyStore();
     }
 }

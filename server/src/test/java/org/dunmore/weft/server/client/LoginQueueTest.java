@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Concurrent password checks. */
 @Tag("slow")
+@Tag("uncontended")
 class LoginQueueTest {
     private static final String PASSWORD = "correct horse";
 

@@ -216,7 +216,6 @@ class LossDifferentialTest {
     }
 
     private static MemoryStore copyStore(ApiFixture server) {
-        return ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(server.store.copy()))
-                .join();
+        return server.copyStore();
     }
 }

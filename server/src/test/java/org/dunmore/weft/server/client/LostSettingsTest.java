@@ -20,9 +20,7 @@ class LostSettingsTest {
     private final User amal = lost.registerUser("amal");
     private final String roomId = amal.createRoom("{}");
     private final String ignoredPath = "/user/" + amal.id + "/account_data/m.ignored_user_list";
-    private final MemoryStore backup = ApiFixture.submitToLoop(
-                    () -> CompletableFuture.completedFuture(lost.store.copy()))
-            .join();
+    private final MemoryStore backup = lost.copyStore();
 
     @Test
     void newPushRuleKeepsTheLostRules() {

@@ -11,9 +11,7 @@ import org.junit.jupiter.api.Test;
 class LostUserDataTest {
     private final ApiFixture lost = new ApiFixture("a.test");
     private final User amal = lost.registerUser("amal");
-    private final MemoryStore backup = ApiFixture.submitToLoop(
-                    () -> CompletableFuture.completedFuture(lost.store.copy()))
-            .join();
+    private final MemoryStore backup = lost.copyStore();
 
     @Test
     void lostAccountDataIsNotReportedAsAbsent() {

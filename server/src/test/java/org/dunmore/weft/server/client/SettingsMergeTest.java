@@ -97,7 +97,7 @@ class SettingsMergeTest {
     /** Returns a server with a copy of the present data of {@link #lost}, whose server log is incomplete. */
     private ApiFixture restoreBackup() {
         return ApiFixture.submitToLoop(() -> {
-                    MemoryStore backup = lost.store.copy();
+                    MemoryStore backup = lost.copyStore();
                     new DataLoss(DataLoss.Cause.RESTORED_BACKUP, 0).writeTo(backup);
                     EditedFields.deleteEdits(backup);
                     ApiFixture restored = new ApiFixture(lost, backup);

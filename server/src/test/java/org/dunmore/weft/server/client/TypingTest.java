@@ -72,7 +72,7 @@ class TypingTest {
 
     @Test
     void restoreEndsTypingThatTheBackupLacks() {
-        MemoryStore backup = server.store.copy();
+        MemoryStore backup = server.copyStore();
         amal.put(path, "{'typing':true,'timeout':60000}").assertOk();
         assertThat(syncTyping(0)).contains("amal");
         ApiFixture.User restored = new ApiFixture(server, backup).new User(amal.id, amal.accessToken);
