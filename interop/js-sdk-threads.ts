@@ -1,7 +1,7 @@
 // Prints, as JSON, the threads that matrix-js-sdk with threadSupport shows after it has replied to each.
 // Arguments: the server's URL, a user ID, an access token and a room ID.
 import { setTimeout } from "node:timers/promises";
-import { createClient } from "matrix-js-sdk";
+import { createClient, ThreadEvent } from "matrix-js-sdk";
 
 async function waitUntil(checkCondition: () => unknown): Promise<void> {
   while (!checkCondition()) await setTimeout(20);
@@ -23,10 +23,13 @@ const threads: Record<string, { length: number; bodies: string[] }> = {};
 for (const thread of room.getThreads()) {
   await waitUntil(() => thread.initialEventsFetched);
   while (await client.paginateEventTimeline(thread.liveTimeline, { backwards: true, limit: 7 })) {}
-  const earlierLength = thread.length;
+  // The SDK fetches the root again at its next update. Beside the send, that could overwrite the count with the earlier one.
+  await new Promise((resolve) => {
+    thread.once(ThreadEvent.Update, resolve);
+    thread.addEvents([], false);
+  });
   const { event_id: replyId } = await client.sendTextMessage(roomId, thread.id, "live reply");
-  // After the echo, the SDK drops its pending count, and takes the new one from a request for the root.
-  await waitUntil(() => thread.findEventById(replyId)?.status === null && thread.length > earlierLength);
+  await waitUntil(() => thread.findEventById(replyId)?.status === null);
   const messages = thread.events.filter((event) => !event.isRelation("m.replace"));
   threads[thread.id] = { length: thread.length, bodies: messages.map((event) => event.getContent().body) };
 }
