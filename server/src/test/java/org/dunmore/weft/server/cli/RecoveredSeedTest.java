@@ -1,0 +1,66 @@
+package org.dunmore.weft.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** The server east and its only seed south are wiped, and no other server has known east. */
+@Tag("slow")
+class RecoveredSeedTest extends FederationFixture {
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(20);
+
+    @Test
+    @ExpectedToFail(
+            value = "a seed that has answered without its directory is not asked again",
+            withExceptions = AssertionError.class)
+    void waitEndsOnceTheSeedHasRecovered() throws Exception {
+        addSouth();
+        federation.stopServer("north");
+        federation.addServer("east");
+        federation.registerUser("east", "amina");
+        destroyData("east");
+        destroyData("south");
+        String address = HostAndPort.format(ServerConfig.load(federation.getConfigFile("south"))
+                .federation()
+                .listen());
+        Path file = federation.getConfigFile("east");
+        Files.writeString(
+                file, Files.readString(file).replaceFirst("(?m)^seeds = .*", "seeds = [\"" + address + "\"]"));
+        federation.startServer("south");
+        federation.startServer("east");
+        waitUntil(() -> getStatus("east").path("peers").toString().contains("south")
+                && getStatus("east").at("/recovery/uncompared_servers").isEmpty());
+
+        federation.startServer("north");
+        waitUntil(() -> !isRecovering("south"));
+        long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+        while (isRecovering("east") && System.nanoTime() < deadlineNanos) {
+            Thread.sleep(200);
+        }
+
+        assertThat(isRecovering("east")).as("recovering").isFalse();
+    }
+
+    private boolean isRecovering(String serverName) {
+        return getStatus(serverName).at("/recovery/recovering").asBoolean();
+    }
+
+    private JsonNode getStatus(String serverName) {
+        return federation.createAdminClient(serverName).get("/status");
+    }
+
+    private void destroyData(String serverName) throws Exception {
+        federation.stopServer(serverName);
+        DataDirectories.deleteDirectory(directory.resolve(serverName).resolve("data"));
+    }
+}
