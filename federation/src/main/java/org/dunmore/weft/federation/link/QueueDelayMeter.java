@@ -61,6 +61,7 @@ final class QueueDelayMeter {
 
     /** Measures a message that left at {@code sentMillis}, and was answered at {@code peerClockMillis}. */
     Delays measureExchange(long sentMillis, int peerClockMillis, long now, int pathRoundTripMillis) {
+        boolean isFirstExchange = maxOffsetMillis == Long.MAX_VALUE;
         long roundTripMillis = Math.max(1, now - sentMillis);
         minSampleMillis = Math.min(minSampleMillis, roundTripMillis);
         long minRoundTripMillis = Math.clamp(pathRoundTripMillis, 0, minSampleMillis);
@@ -69,7 +70,7 @@ final class QueueDelayMeter {
         // Clamping intersects the intervals, and follows the newer one if drift has separated them.
         minOffsetMillis = Math.clamp(minOffsetMillis, offsetMillis - queueMillis, offsetMillis);
         maxOffsetMillis = Math.clamp(maxOffsetMillis, offsetMillis - queueMillis, offsetMillis);
-        if (maxOffsetMillis - minOffsetMillis > minRoundTripMillis && minTransitMillis != Integer.MAX_VALUE) {
+        if (isFirstExchange && maxOffsetMillis - minOffsetMillis > minRoundTripMillis && minTransitMillis != Integer.MAX_VALUE) {
             // So long a delay would count against the outbound direction, although the peer's own transfer may cause
             // it.
             minOffsetMillis = Math.clamp(minRoundTripMillis - minTransitMillis, minOffsetMillis, maxOffsetMillis);
