@@ -21,6 +21,7 @@
     <native.classifier>linux-x86_64</native.classifier>
     <accp.version>2.5.0</accp.version>
     <!-- scripts/test-java.sh sets these for each of its concurrent builds. -->
+    <weft.test.tier>1</weft.test.tier>
     <weft.output>target</weft.output>
     <weft.skip.library.tests>false</weft.skip.library.tests>
     <weft.skip.server.tests>false</weft.skip.server.tests>
@@ -197,7 +198,7 @@
         <version>3.6.1</version>
         <configuration>
           <!-- The servers' compiler and collector, which take a quarter less CPU time than the defaults. -->
-          <argLine>--enable-native-access=ALL-UNNAMED -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmn256m</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:TieredStopAtLevel=${weft.test.tier} -XX:+UseSerialGC -Xmn256m</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

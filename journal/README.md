@@ -140,6 +140,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [hostile-servers](hostile-servers.md): Ten hostile behaviors that are strong enough to mean something.
 - [checker](checker.md): An independent checker, written from the documents.
 - [test-suite](test-suite.md): Running the tests on two cores.
+- [loosened-tests](loosened-tests.md): The tests that 0.4.0 had loosened, and what became of each.
 - [launcher-builds](launcher-builds.md): When and how `./weft` builds.
 - [reconcile-layers](reconcile-layers.md): Layers in place of a dependency cycle.
 
@@ -150,7 +151,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [structure-review](structure-review.md): Repeated logic, dead code and stale documents.
 - [operations](operations.md): systemd, ARM64, and following the manual as a newcomer.
 - [real-clients](real-clients.md): What other people's clients found.
-- [many-machines](many-machines.md): Release 0.4.0 on many machines.
 - [scale](scale.md): What broke with more servers and slower links.
 - [many-machines](many-machines.md): What broke in release 0.4.0 with 50 to 1,000 real servers.
 - [measurements-0.2](measurements-0.2.md): The figures from 0.1.0 to the start of 0.4.0. **Superseded** by [performance](../docs/performance.md).

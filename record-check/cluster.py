@@ -26,8 +26,16 @@ JAVA_OPTIONS = "-Dorg.slf4j.simpleLogger.log.org.dunmore.weft.server.http.Router
 class Cluster:
     """A lab cluster in a new temporary directory. Leaving the context stops it and deletes the directory."""
 
-    def __init__(self, server_count: int) -> None:
+    def __init__(
+        self, server_count: int, has_own_disks: bool, hostile_behavior: str | None, earlier_release: Path | None
+    ) -> None:
+        """A hostile server follows the server_count honest ones. All servers start with earlier_release, if given."""
         self.server_count = server_count
+        self.up_arguments = ["--servers", str(server_count + bool(hostile_behavior))] + ["--own-disks"] * has_own_disks
+        if hostile_behavior:
+            self.up_arguments += ["--hostile", f"{server_count}={hostile_behavior}"]
+        self.earlier_release = earlier_release
+        self.outdated_indexes = set(range(server_count)) if earlier_release else set()
         self.directory = Path(tempfile.mkdtemp(prefix="weft-record-"))
         self.servers: list[Json] = []
         self.created_accounts: set[tuple[int, str]] = set()
@@ -35,7 +43,7 @@ class Cluster:
     def __enter__(self) -> Cluster:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
         try:
-            self.run_command("up", "--servers", str(self.server_count))
+            self.run_command("up", *self.up_arguments, launcher=self.get_server_launcher(0))
         except BaseException:
             self.__exit__()
             raise
@@ -45,9 +53,17 @@ class Cluster:
         call_weft("cluster", "down", "--dir", str(self.directory))
         shutil.rmtree(self.directory, ignore_errors=True)
 
-    def run_command(self, command: str, *arguments: str) -> None:
-        run_weft("cluster", command, "--dir", str(self.directory), *arguments)
+    def run_command(self, command: str, *arguments: str, launcher: str = "") -> None:
+        run_weft("cluster", command, "--dir", str(self.directory), *arguments, launcher=launcher)
         self.servers = json.loads((self.directory / "cluster.json").read_text())["servers"]
+
+    def get_server_launcher(self, index: int) -> str:
+        return f"{self.earlier_release}/weft" if index in self.outdated_indexes else get_launcher()
+
+    def start_servers(self, indexes: list[int]) -> None:
+        for launcher in {self.get_server_launcher(index) for index in indexes}:
+            selected = [index for index in indexes if self.get_server_launcher(index) == launcher]
+            self.run_command("start", format_indexes(selected), launcher=launcher)
 
     def cut_network(self, *groups: Iterable[int], is_one_way: bool = False) -> None:
         self.run_command("cut", *(["--one-way"] if is_one_way else []), *map(format_indexes, groups))
@@ -91,7 +107,7 @@ class Cluster:
     def create_backup(self, index: int) -> Path:
         """Runs `weft backup` on the running server at index."""
         path = self.directory / f"backup-{index}-{time.monotonic_ns()}"
-        run_weft("backup", "--config", self.get_config_path(index), str(path))
+        run_weft("backup", "--config", self.get_config_path(index), str(path), launcher=self.get_server_launcher(index))
         return path
 
     def copy_disk(self, index: int) -> Path:
@@ -108,7 +124,13 @@ class Cluster:
     def replace_data(self, index: int, snapshot: Path | None) -> None:
         """Restores snapshot on the killed server at index, or deletes its data directory if snapshot is None."""
         if snapshot and snapshot.name.startswith("backup-"):
-            run_weft("restore", "--config", self.get_config_path(index), str(snapshot))
+            run_weft(
+                "restore",
+                "--config",
+                self.get_config_path(index),
+                str(snapshot),
+                launcher=self.get_server_launcher(index),
+            )
             return
         shutil.rmtree(self.servers[index]["data_directory"])
         if snapshot:
@@ -138,10 +160,10 @@ def get_launcher() -> str:
     return f"{release.strip()}/weft"
 
 
-def call_weft(*arguments: str, input_text: str = "") -> subprocess.CompletedProcess[str]:
+def call_weft(*arguments: str, input_text: str = "", launcher: str = "") -> subprocess.CompletedProcess[str]:
     environment = os.environ | ({"JDK_JAVA_OPTIONS": JAVA_OPTIONS} if arguments[0] == "cluster" else {})
     return subprocess.run(
-        [get_launcher(), *arguments],
+        [launcher or get_launcher(), *arguments],
         input=input_text,
         env=environment,
         capture_output=True,
@@ -151,9 +173,9 @@ def call_weft(*arguments: str, input_text: str = "") -> subprocess.CompletedProc
     )
 
 
-def run_weft(*arguments: str) -> str:
+def run_weft(*arguments: str, launcher: str = "") -> str:
     """Returns the output, and raises unless the exit status is 0."""
-    result = call_weft(*arguments)
+    result = call_weft(*arguments, launcher=launcher)
     if result.returncode:
         raise RuntimeError(
             f"weft {arguments} exited with {result.returncode}: {(result.stdout + result.stderr)[-1500:]}"

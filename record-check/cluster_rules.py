@@ -8,7 +8,33 @@ import re
 from checker import Checker
 from cluster import parse_server_index
 from connection import SLIDING_PATH
-from event_graph import LEVELS_TYPE, REDACTION_TYPE, SEAL_TYPE
+from event_graph import LEVELS_TYPE, REDACTION_TYPE, SEAL_TYPE, GraphEvent
+from room_model import RoomModel
+
+
+def check_logs(checker: Checker) -> None:
+    """A stack trace is expected only after damage, or for a write to a disk that a fault has filled."""
+    filled_indexes = {fault["servers"][0] for fault in checker.record["faults"] if fault["kind"] == "full_disk"}
+    is_disk_full = False
+    for index, line in checker.record["log_errors"]:
+        is_frame = re.search(r"^\s+at ", line)
+        if not is_frame:
+            is_disk_full = index in filled_indexes and "No space left on device" in line
+        is_damaged = any(fault["kind"] == "damage_both" for fault in checker.rollbacks[index])
+        checker.add_finding(
+            "R1_logged_exception" if is_frame and not is_damaged and not is_disk_full else "note_log", index, line
+        )
+
+
+def is_canceled_join(model: RoomModel, join: GraphEvent) -> bool:
+    """Returns whether a concurrent ban or kick is the user's current membership, so that they may read nothing."""
+    current = model.state.get(f"{join.type}|{join.state_key}")
+    return bool(
+        current
+        and current.membership in ("ban", "leave")
+        and current.event_id in model.graph.events
+        and not model.graph.is_in_past(join.event_id, current.event_id)
+    )
 
 
 def check_cluster(checker: Checker) -> None:
@@ -32,14 +58,11 @@ def check_cluster(checker: Checker) -> None:
             checker.add_finding("R2_replicated_login_lost", request)
     for entry in checker.record["exits"]:
         checker.add_finding("R4_process_ended", *entry)
-    for index, line in checker.record["log_errors"]:
-        is_damaged = any(fault["kind"] == "damage_both" for fault in checker.rollbacks[index])
-        checker.add_finding(
-            "R1_logged_exception" if re.search(r"^\s+at ", line) and not is_damaged else "note_log", index, line
-        )
+    check_logs(checker)
     for index, status in checker.record["statuses"].items():
-        if status.get("throttles"):
-            checker.add_finding("S10_honest_server_throttled", index, status["throttles"])
+        for throttle in status.get("throttles", []):
+            if throttle["server_name"] != checker.record["hostile_name"]:
+                checker.add_finding("S10_honest_server_throttled", index, throttle)
         if status.get("recovery", {}).get("recovering"):
             checker.add_finding("R5_still_recovering", index, status["recovery"])
     for room_id, model in checker.models.items():
@@ -96,7 +119,7 @@ def check_cluster(checker: Checker) -> None:
             parse_server_index(event.sender)
             for event_id in model.held
             for event in [model.graph.events[event_id]]
-            if event.content.get("membership") == "join"
+            if event.content.get("membership") == "join" and not is_canceled_join(model, event)
         }
         # An origin erases an edit only after the erasure of its original.
         erased_ids = {event_id for server in model.servers.values() for event_id in server["erased"]}

@@ -105,7 +105,7 @@ def roll_back_server(recorder: Recorder, index: int, kind: str) -> None:
     ][-200:]
     for send in recorder.random.sample(sends, min(len(sends), 25)):
         recorder.start_thread(repeat_send, recorder, send)
-    recorder.cluster.run_command("start", str(index))
+    recorder.cluster.start_servers([index])
     fault["end_time"] = recorder.get_time()
     anchor = recorder.anchors[index]
     recorder.send_as(anchor.devices[0], "GET", "/account/whoami")

@@ -6,7 +6,16 @@ import time
 from typing import Iterator
 
 from data_faults import create_snapshot, roll_back_server
-from network_faults import begin_fault, cut_network, cut_randomly, exchange_bundles, heal_network, interrupt_servers
+from disk_faults import cut_power, fill_disk
+from network_faults import (
+    begin_fault,
+    cut_network,
+    cut_randomly,
+    exchange_bundles,
+    heal_network,
+    interrupt_servers,
+    record_exits,
+)
 from recorder import REPLICATION_SECONDS, Recorder
 from sends import send_bulk
 
@@ -15,8 +24,9 @@ DEFAULT_KINDS = "cut cut cut heal heal kill kill terminate pause bundle purge".s
 DEFAULT_DATA_KINDS = (
     "snapshot snapshot restore restore wipe connected_rollback connected_rollback damage_one damage_both quiet quiet"
 ).split()
+DEFAULT_DISK_KINDS = "power_loss power_loss full_disk".split()
 OPTIONAL_KINDS = "bulk replace_key connected_restore connected_wipe".split()
-FAULT_KINDS = sorted({*DEFAULT_KINDS, *DEFAULT_DATA_KINDS, *OPTIONAL_KINDS})
+FAULT_KINDS = sorted({*DEFAULT_KINDS, *DEFAULT_DATA_KINDS, *DEFAULT_DISK_KINDS, *OPTIONAL_KINDS})
 
 
 def run_bulk_split(recorder: Recorder) -> None:
@@ -62,6 +72,14 @@ def replace_key(recorder: Recorder, index: int) -> None:
         fault["end_time"] = recorder.get_time()
 
 
+def upgrade_server(recorder: Recorder) -> None:
+    index = recorder.random.choice(sorted(recorder.cluster.outdated_indexes))
+    recorder.log_progress(f"upgrade [{index}]")
+    record_exits(recorder)
+    recorder.cluster.outdated_indexes.remove(index)
+    interrupt_servers(recorder, [index], recorder.random.choice(["terminate", "kill"]), 2)
+
+
 def inject_fault(recorder: Recorder, kind: str) -> None:
     index = recorder.random.choice(recorder.rollback_indexes or [0])
     if kind == "replace_key":
@@ -84,6 +102,11 @@ def inject_fault(recorder: Recorder, kind: str) -> None:
     elif kind in ("kill", "terminate", "pause"):
         indexes = recorder.random.sample(recorder.indexes, recorder.random.choice([1, 1, 2, 3]))
         interrupt_servers(recorder, indexes, kind, recorder.random.uniform(0, 6))
+    elif kind == "power_loss":
+        indexes = recorder.random.sample(recorder.indexes, recorder.random.choice([1, 2, len(recorder.indexes)]))
+        cut_power(recorder, indexes, recorder.random.uniform(0, 3))
+    elif kind == "full_disk":
+        fill_disk(recorder, recorder.random.choice(recorder.indexes), recorder.random.uniform(3, 9))
     elif kind == "snapshot":
         create_snapshot(recorder, index)
     elif kind.startswith("connected_"):
@@ -98,7 +121,11 @@ def inject_fault(recorder: Recorder, kind: str) -> None:
 
 def iterate_kinds(recorder: Recorder) -> Iterator[str]:
     """Repeats the option --faults in its order, or else the default mix in a new order each time."""
-    kinds = DEFAULT_KINDS + DEFAULT_DATA_KINDS * recorder.options.rollbacks
+    kinds = (
+        DEFAULT_KINDS
+        + DEFAULT_DATA_KINDS * recorder.options.rollbacks
+        + DEFAULT_DISK_KINDS * recorder.options.own_disks
+    )
     while True:
         yield from recorder.options.faults or recorder.random.sample(kinds, len(kinds))
 
@@ -115,9 +142,13 @@ def run_faults(recorder: Recorder) -> None:
 
     key_loss_times = draw_times(recorder.options.lost_keys, 0.1, 0.8)
     bulk_times = draw_times(recorder.options.bulks, 0, 0.2 if recorder.archives else 0.7)
+    upgrade_times = draw_times(len(recorder.cluster.outdated_indexes), 0.1, 0.9)
     kinds = iterate_kinds(recorder)
-    while recorder.get_time() < start_time + seconds:
-        if bulk_times and recorder.get_time() > bulk_times[0]:
+    while recorder.get_time() < start_time + seconds or upgrade_times:
+        if upgrade_times and recorder.get_time() > upgrade_times[0]:
+            upgrade_times.pop(0)
+            upgrade_server(recorder)
+        elif bulk_times and recorder.get_time() > bulk_times[0]:
             bulk_times.pop(0)
             run_bulk_split(recorder)
         elif key_loss_times and recorder.get_time() > key_loss_times[0]:

@@ -59,7 +59,7 @@ def interrupt_servers(recorder: Recorder, indexes: list[int], kind: str, seconds
             os.kill(recorder.cluster.servers[index]["pid"], signal.SIGCONT)
     else:
         recorder.cluster.run_command("kill", format_indexes(indexes))
-        recorder.cluster.run_command("start", format_indexes(indexes))
+        recorder.cluster.start_servers(indexes)
     fault["end_time"] = recorder.get_time()
 
 
@@ -70,7 +70,7 @@ def record_exits(recorder: Recorder) -> None:
         if not status_file.exists() or status_file.read_text().rpartition(")")[2].split()[0] == "Z":
             recorder.record["exits"].append((index, recorder.get_time(), recorder.cluster.read_log(index)[-1500:]))
             recorder.cluster.run_command("kill", str(index))
-            recorder.cluster.run_command("start", str(index))
+            recorder.cluster.start_servers([index])
 
 
 def exchange_bundles(recorder: Recorder) -> None:

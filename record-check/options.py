@@ -54,6 +54,16 @@ def parse_options(description: str | None) -> argparse.Namespace:
         "--topology", action="store_true", help="adds sites, servers behind NAT, latency and a rate limit"
     )
     parser.add_argument(
+        "--own-disks", type=int, default=-1, help="1 adds power losses and full disks; default: by seed"
+    )
+    parser.add_argument("--hostile", metavar="BEHAVIOR", help="adds a hostile member to the first room")
+    parser.add_argument(
+        "--earlier-release",
+        type=Path,
+        metavar="DIRECTORY",
+        help="starts the servers with this output of `weft build`, and upgrades one after another during the faults",
+    )
+    parser.add_argument(
         "--save", type=Path, help="directory for SEED.pickle, the record, and SEED.servers, the servers' logs"
     )
     parser.add_argument("--load", type=Path, help="checks a pickled record, and starts no cluster")
@@ -63,6 +73,8 @@ def parse_options(description: str | None) -> argparse.Namespace:
         parser.error("expected either seeds (SEED, --new-seeds) or --load")
     if 0 < options.servers < 5:
         parser.error(f"--servers is {options.servers}, expected at least 5")
+    if options.earlier_release and (options.hostile or options.own_disks > 0):
+        parser.error("--earlier-release excludes --hostile and --own-disks 1, which need the current lab")
     return options
 
 
@@ -73,4 +85,5 @@ def apply_seed(options: argparse.Namespace, seed: int) -> argparse.Namespace:
     result.rollbacks = int(seed % 4 > 0) if options.rollbacks < 0 else options.rollbacks
     result.lost_keys = seed % 2 * result.rollbacks if options.lost_keys < 0 else options.lost_keys
     result.archives = 2 * (seed % 3 > 0) if options.archives < 0 else options.archives
+    result.own_disks = int(seed % 5 > 1 and not options.earlier_release) if options.own_disks < 0 else options.own_disks
     return result

@@ -65,7 +65,7 @@ class PlantedFaults:
             ("R1_logged_exception", record, "log_errors", [(self.server, "\tat Planted.run")]),
             ("R4_process_ended", record, "exits", [(0, 0, "")]),
             ("R5_still_recovering", record, "statuses", {-1: {"recovery": {"recovering": True}}}),
-            ("S10_honest_server_throttled", record, "statuses", {-1: {"throttles": ["planted"]}}),
+            ("S10_honest_server_throttled", record, "statuses", {-1: {"throttles": [{"server_name": "planted"}]}}),
             ("B2_invalid_hash", event, "has_valid_hashes", False),
             ("C13_honest_event_rejected", event, "is_accepted", False),
             ("B4_event_not_delivered", vars(self.model), "held", self.model.held - {self.send["event_id"]}),

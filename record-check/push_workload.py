@@ -10,6 +10,7 @@ from workload import Plants, Session, Workload
 MAX_MENTIONS_PER_USER = 30
 # Above the 60 s that can lie between two attempts.
 PUSH_TIMEOUT_SECONDS = 70
+NOTIFY_PATH = "/_matrix/push/v1/notify"
 
 
 class PushWorkload(Workload):
@@ -19,11 +20,11 @@ class PushWorkload(Workload):
 
     def set_up(self) -> None:
         self.senders, self.targets = self.create_sessions("mentioner"), self.create_sessions("mentioned")
-        self.gateway = self.recorder.push_gateway
+        self.gateway = self.recorder.callback_server
         self.data.update(mentions=[], pushers={}, notifications=[])
         names = dict.fromkeys(("app_id", "app_display_name", "device_display_name", "lang"), "test")
         for target in self.targets:
-            start_time, data = self.get_time(), {"url": f"{self.gateway.url}/_matrix/push/v1/notify"}
+            start_time, data = self.get_time(), {"url": f"{self.gateway.url}{NOTIFY_PATH}"}
             target.require_success(
                 "POST", "/pushers/set", names | {"kind": "http", "pushkey": target.user_id, "data": data}
             )
@@ -47,8 +48,17 @@ class PushWorkload(Workload):
             for event in events
             for user_id in event["content"].get("m.mentions", {}).get("user_ids", [])
         ]
-        wait_until(lambda: set(self.data["mentions"]) <= set(self.gateway.notifications), PUSH_TIMEOUT_SECONDS, 1)
-        self.data["notifications"] = list(self.gateway.notifications)
+        wait_until(lambda: set(self.data["mentions"]) <= set(self.list_notifications()), PUSH_TIMEOUT_SECONDS, 1)
+        self.data["notifications"] = self.list_notifications()
+
+    def list_notifications(self) -> list[tuple[str, str]]:
+        """Returns the push key and the event ID of each accepted notification."""
+        return [
+            (device["pushkey"], body["notification"]["event_id"])
+            for _, body, is_accepted in self.gateway.list_requests(NOTIFY_PATH)
+            if is_accepted
+            for device in body["notification"]["devices"]
+        ]
 
     @staticmethod
     def check_record(checker: Checker, data: Json) -> None:

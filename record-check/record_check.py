@@ -26,7 +26,7 @@ PASSED, VIOLATION, HARNESS_ERROR = 0, 1, 2
 
 
 def create_record(options: argparse.Namespace) -> Json:
-    with Cluster(options.servers) as cluster:
+    with Cluster(options.servers, bool(options.own_disks), options.hostile, options.earlier_release) as cluster:
         proxy = configure_topology(cluster, options.seed) if options.topology else None
         recorder = None
         try:
@@ -35,8 +35,8 @@ def create_record(options: argparse.Namespace) -> Json:
         finally:
             if recorder:
                 recorder.is_stopped = True
-                recorder.push_gateway.shutdown()
-                recorder.push_gateway.server_close()
+                recorder.callback_server.shutdown()
+                recorder.callback_server.server_close()
             if proxy:
                 proxy.kill()
             if options.save:

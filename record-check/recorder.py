@@ -11,9 +11,9 @@ import time
 import traceback
 from typing import Any, Callable
 
+from callback_server import CallbackServer
 from cluster import Cluster
 from connection import TRANSPORT_ERROR, Json
-from push_gateway import PushGateway
 from server_operator import Operator
 from users import Device, User
 
@@ -31,7 +31,7 @@ class Recorder:
         self.rollback_indexes = self.random.sample(self.indexes, self.random.randint(2, 3)) if options.rollbacks else []
         self.stable_indexes = [index for index in self.indexes if index not in self.rollback_indexes]
         self.operator = Operator(cluster)
-        self.push_gateway = PushGateway(cluster)
+        self.callback_server = CallbackServer(cluster)
         self.configure_servers()
         self.anchors = [User(cluster, index, "anchor", self.random) for index in self.indexes]
         # Several planted faults need a gapless device on a server that loses no data.
@@ -74,6 +74,7 @@ class Recorder:
             "archives": self.archives,
             "evicting_indexes": self.evicting_indexes,
             "exits": [],
+            "hostile_name": cluster.servers[-1]["name"] if options.hostile else None,
         }
 
     def configure_servers(self) -> None:
@@ -89,10 +90,12 @@ class Recorder:
             index for index in self.rollback_indexes[:2] + self.stable_indexes[::-1] if index not in self.archives
         ]
         self.evicting_indexes = candidates[: self.options.evicting_servers] if self.archives else []
-        common_settings = f"client.push_gateways = {[self.push_gateway.url]}\n"
+        common_settings = f"client.push_gateways = {[self.callback_server.url]}\n"
         if self.options.quarantine_seconds:
             common_settings += f"federation.erasure_quarantine_hours = {self.options.quarantine_seconds / 3600}\n"
-        settings = dict.fromkeys(self.indexes, common_settings)
+        settings = dict.fromkeys(range(len(self.cluster.servers)), common_settings)
+        for index in self.indexes:
+            settings[index] += self.operator.register_service(index, self.callback_server.url)
         archive_names = [self.cluster.servers[index]["name"] for index in self.archives]
         evicting_names = [self.cluster.servers[index]["name"] for index in self.evicting_indexes]
         for index in self.evicting_indexes:

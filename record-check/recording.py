@@ -10,6 +10,7 @@ from connection import Json, wait_until
 from data_faults import run_operator_loop
 from fault_schedule import run_faults
 from final_state import download_upload, measure_convergence, read_all_digests, read_final_state
+from hostile_member import run_attack
 from network_faults import heal_network, record_exits
 from recorder import Recorder
 from rooms import create_rooms
@@ -33,7 +34,8 @@ def record_run(recorder: Recorder) -> Json:
         recorder.start_thread(UserTraffic(recorder, user).run_loop)
     recorder.is_traffic_enabled = True
     time.sleep(3)
-    run_faults(recorder)
+    with run_attack(recorder):
+        run_faults(recorder)
     for workload in workloads:
         workload.finish_faults()
     recorder.is_traffic_enabled = False

@@ -3,11 +3,15 @@
 from __future__ import annotations
 
 import collections
+import json
 import re
 import shutil
 import threading
 
 from cluster import Cluster, call_weft, format_indexes, run_weft
+
+SERVICE_USERNAME = "bridge"
+SERVICE_TOKEN = "record-check-service-token"
 
 
 class Operator:
@@ -46,16 +50,34 @@ class Operator:
         self.cluster.run_command("kill", str(index))
         for suffix in ("key", "crt"):
             shutil.copy(f"{prefix}.{suffix}", self.cluster.directory / f"servers/{index}/server.{suffix}")
-        self.cluster.run_command("start", str(index))
+        self.cluster.start_servers([index])
+
+    def register_service(self, index: int, url: str) -> str:
+        """Writes the registration file of an application service, and returns the setting that names it."""
+        path = self.cluster.directory / f"servers/{index}/service.yaml"
+        registration = {
+            "id": SERVICE_USERNAME,
+            "url": f"{url}/{SERVICE_USERNAME}/{index}",
+            "as_token": SERVICE_TOKEN,
+            "hs_token": "record-check-server-token",
+            "sender_localpart": SERVICE_USERNAME,
+            "namespaces": {},
+        }
+        path.write_text(json.dumps(registration))
+        return f"client.application_service_files = {[str(path)]}\n"
 
     def run_server_command(self, index: int, *arguments: str) -> str:
         """Returns the exit status and the end of the output."""
-        result = call_weft(*arguments, "--config", self.cluster.get_config_path(index))
+        result = call_weft(
+            *arguments,
+            "--config",
+            self.cluster.get_config_path(index),
+            launcher=self.cluster.get_server_launcher(index),
+        )
         return f"{result.returncode} {(result.stdout + result.stderr)[-300:]!r}"
 
     def reconfigure_cluster(self, settings: dict[int, str], issues_keys: bool) -> None:
-        indexes = format_indexes(settings)
-        self.cluster.run_command("kill", indexes)
+        self.cluster.run_command("kill", format_indexes(settings))
         if issues_keys:
             run_weft("federation", "create", "--dir", self.root)
         for index, text in settings.items():
@@ -64,7 +86,7 @@ class Operator:
             if issues_keys:
                 self.issue_key(index)
                 self.cluster.replace_data(index, None)
-        self.cluster.run_command("start", indexes)
+        self.cluster.start_servers(list(settings))
 
     def recover_log(self, index: int) -> bool:
         status, response = self.cluster.connect_admin(index).send_request("GET", "/status", timeout=3)

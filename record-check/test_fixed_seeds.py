@@ -11,10 +11,11 @@ OUTPUT_DIRECTORY = CHECKOUT / "build/test/record-check"
 # Large gaps, eviction, lost keys and damage are left to longer runs: on a busy machine their duration has no useful
 # bound.
 COMMON_ARGUMENTS = "--servers 5 --seconds 70 --rate 0.5 --bulks 0 --archives 0 --lost-keys 0"
-SPLIT_SEED, DATA_LOSS_SEED = 4, 3
+SPLIT_SEED, DATA_LOSS_SEED, DISK_SEED = 4, 3, 104
 ARGUMENTS_BY_SEED = {
-    SPLIT_SEED: "--rollbacks 0 --faults cut kill bundle cut pause heal terminate purge",
-    DATA_LOSS_SEED: "--rollbacks 1 --faults connected_wipe cut connected_restore cut kill snapshot",
+    SPLIT_SEED: "--rollbacks 0 --own-disks 0 --faults cut kill bundle cut pause heal terminate purge",
+    DATA_LOSS_SEED: "--rollbacks 1 --own-disks 0 --faults connected_wipe cut connected_restore cut kill snapshot",
+    DISK_SEED: "--rollbacks 0 --own-disks 1 --hostile forge --faults cut power_loss heal full_disk power_loss",
 }
 
 
@@ -41,6 +42,9 @@ class FixedSeedsTest(unittest.TestCase):
 
     def test_data_losses(self) -> None:
         self.assert_run_passes(DATA_LOSS_SEED)
+
+    def test_power_losses_and_full_disks_beside_a_hostile_server(self) -> None:
+        self.assert_run_passes(DISK_SEED)
 
 
 class ExpectedFailuresTest(unittest.TestCase):

@@ -99,7 +99,7 @@ def configure_topology(cluster: Cluster, seed: int) -> subprocess.Popen[bytes]:
     assert proxy.stdout
     proxy.stdout.readline()
     os.close(namespace)
-    cluster.run_command("start", format_indexes(indexes))
+    cluster.start_servers(indexes)
     return proxy
 
 

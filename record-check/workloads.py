@@ -4,6 +4,7 @@ from __future__ import annotations
 
 
 from account_workload import AccountWorkload
+from bridge_workload import BridgeWorkload
 from mailbox_workload import MailboxWorkload
 from push_workload import PushWorkload
 from receipt_workload import ReceiptWorkload
@@ -19,5 +20,6 @@ WORKLOADS: dict[str, type[Workload]] = {
     "upgrades": UpgradeWorkload,
     "retention": RetentionWorkload,
     "push": PushWorkload,
+    "bridges": BridgeWorkload,
     "routes": RouteWorkload,
 }

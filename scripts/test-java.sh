@@ -16,8 +16,8 @@ run_part() {
     server)
       cores_per_fork=6 excluded_tags=${EXCLUDED_TAGS:-uncontended} arguments=(-Dweft.skip.library.tests -pl server -am test)
       ;;
-    # These need a core for themselves, so they start last, when the stages with real servers have mostly ended.
-    uncontended) arguments=(-Dweft.skip.library.tests -Dgroups=uncontended -pl server -am test) ;;
+    # These are CPU-bound and have a timeout, so they get the optimizing compiler, and start last.
+    uncontended) arguments=(-Dweft.skip.library.tests -Dweft.test.tier=4 -Dgroups=uncontended -pl server -am test) ;;
     libraries) arguments=(-pl federation -am test) ;;
     room-version-12 | room-version-weft-1) arguments=("${lab_only[@]}" "surefire:test@$1") ;;
     lint) arguments=(-Plint test-compile) ;;

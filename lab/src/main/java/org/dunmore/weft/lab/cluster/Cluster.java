@@ -247,6 +247,10 @@ public final class Cluster implements AutoCloseable {
      * #killServers} once every host has done this, so that no peer sees a connection close.
      */
     public synchronized void powerOffServers(Set<Integer> indexes) throws IOException {
+        if (!state.spec.powerLossServers.containsAll(indexes)) {
+            throw new IOException("servers " + indexes + " cannot all lose power: only " + state.spec.powerLossServers
+                    + " have their own disks");
+        }
         pauseServers(indexes);
         for (int index : filterLocal(indexes)) {
             files.getLoopDisk(index).shutDownFileSystem();

@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -7,8 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.lab.network.Flow;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,12 +66,18 @@ public final class ClusterCommand {
     void bringUp(
             @Mixin Directory directory,
             @Option(names = "--servers", required = true, paramLabel = "N") int serverCount,
-            @Option(names = "--pin", description = "Pin each server to one core.") boolean pinToOneCore)
+            @Option(names = "--pin", description = "Pin each server to one core.") boolean pinToOneCore,
+            @Option(names = "--own-disks", description = "Give each server a file system, so that it can lose power.")
+                    boolean hasOwnDisks,
+            @Option(names = "--hostile", paramLabel = "INDEX=BEHAVIOR", description = "Run a hostile server.") @Nullable
+                    Map<Integer, String> hostileBehaviors)
             throws IOException {
         ClusterSpec spec = new ClusterSpec();
         spec.serverCount = serverCount;
         spec.seed = new SecureRandom().nextLong();
         spec.pinToOneCore = pinToOneCore;
+        spec.powerLossServers = hasOwnDisks ? Set.copyOf(spec.listLocalIndexes()) : Set.of();
+        spec.hostileBehaviors = requireNonNullElse(hostileBehaviors, Map.of());
         Cluster.launchCluster(spec, directory.path).detachCluster();
         System.out.println(serverCount + " servers are up; see " + directory.path.resolve("cluster.json"));
     }
@@ -123,6 +133,14 @@ public final class ClusterCommand {
     @Command(name = "kill", description = "Send SIGKILL to servers.")
     void killServers(@Mixin Servers servers) throws IOException {
         servers.runAttached(Cluster::killServers);
+    }
+
+    @Command(name = "power-off", description = "Kill servers and discard their unsynced writes. Needs --own-disks.")
+    void powerOffServers(@Mixin Servers servers) throws IOException {
+        servers.runAttached((cluster, indexes) -> {
+            cluster.powerOffServers(indexes);
+            cluster.killServers(indexes);
+        });
     }
 
     @Command(name = "start", description = "Start killed servers, and return when they serve.")

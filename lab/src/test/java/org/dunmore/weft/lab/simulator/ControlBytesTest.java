@@ -10,6 +10,7 @@ import org.dunmore.weft.federation.compression.BatchCodec;
 import org.dunmore.weft.federation.compression.IdShortener;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ControlBytesTest {
     private static final int ROOM_COUNT = 40;
@@ -30,6 +31,12 @@ class ControlBytesTest {
         Fixture.rewriteMessages(simulation.getServer(1), this::rewriteMessage);
         simulation.startServers();
         roomIds = createRooms();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the handshake's share takes a room above 300 bytes", withExceptions = AssertionError.class)
+    void equalRoomReconnectsWithinThreeHundredBytes() {
+        assertThat(measureReconnectionBytes() / ROOM_COUNT).isLessThan(300);
     }
 
     @Test

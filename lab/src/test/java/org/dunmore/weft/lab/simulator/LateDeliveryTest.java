@@ -23,8 +23,20 @@ class LateDeliveryTest {
     @ParameterizedTest
     @ValueSource(longs = {30_000, 150_000})
     void sideDeliversWithinTwoSecondsOfACut(long idleMillis) {
+        assertDeliveryAfterCutIsTimely(RoomVersion.WEFT_1, idleMillis);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the cut takes this room's first candidates", withExceptions = AssertionError.class)
+    void sideDeliversWithinTwoSecondsOfACutInTheDefaultVersion() {
+        RoomVersion version = RoomVersion.getNewestSupported(List.of());
+        assertDeliveryAfterCutIsTimely(version, 30_000);
+        assertDeliveryAfterCutIsTimely(version, 150_000);
+    }
+
+    private static void assertDeliveryAfterCutIsTimely(RoomVersion version, long idleMillis) {
         for (long seed = 1; seed <= 8; seed++) {
-            assertThat(measureDeliveryAfterCut(seed, 0, idleMillis))
+            assertThat(measureDeliveryAfterCut(seed, version, 0, idleMillis))
                     .as("seed %d: delivery in ms", seed)
                     .isLessThan(2900);
         }
@@ -37,13 +49,13 @@ class LateDeliveryTest {
             withExceptions = AssertionError.class)
     void sideDeliversWithinTwoSecondsOfACutInEveryRoom() {
         for (int roomIndex = 1; roomIndex <= 60; roomIndex++) {
-            assertThat(measureDeliveryAfterCut(roomIndex, roomIndex, 150_000))
+            assertThat(measureDeliveryAfterCut(roomIndex, RoomVersion.WEFT_1, roomIndex, 150_000))
                     .as("room %d: delivery in ms", roomIndex)
                     .isLessThan(2900);
         }
     }
 
-    private static long measureDeliveryAfterCut(long seed, int roomIndex, long idleMillis) {
+    private static long measureDeliveryAfterCut(long seed, RoomVersion version, int roomIndex, long idleMillis) {
         int sideSize = 12;
         Simulation simulation = new Simulation(seed, 2 * sideSize);
         List<SimulatedServer> west = simulation.getServers().subList(0, sideSize);
@@ -52,7 +64,7 @@ class LateDeliveryTest {
         west.forEach(server -> server.setSite("west"));
         east.forEach(server -> server.setSite("east"));
         // Its version and the time of its creation determine a room's ID, and so the ranking.
-        simulation.setRoomVersion(RoomVersion.WEFT_1);
+        simulation.setRoomVersion(version);
         simulation.runFor(roomIndex);
         Fixture fixture = Fixture.createFixture(simulation, 2 * sideSize);
         simulation.runFor(idleMillis);

@@ -17,6 +17,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MailboxTest {
     private final Simulation simulation = new Simulation(1, 4);
@@ -404,6 +405,17 @@ class MailboxTest {
         replaceKeyAndWipePeer(true);
         BundleTransport.exchangeBundles(fixture, 0, 3);
         assertThat(fetchRecord(0, 3)).isEqualTo(MailboxGateway.Availability.UNREACHABLE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "the new key signs only patches while its log is locked, and nobody accepts a record of the old key",
+            withExceptions = AssertionError.class)
+    void recordReachesAWipedServerWhileItsOriginAwaitsTheRecoveryKey() {
+        replaceKeyAndWipePeer(true);
+        assertThat(fetchRecord(0, 3)).isEqualTo(MailboxGateway.Availability.REACHABLE);
+        assertThat(mail.hasCurrentKeys(0, 3)).isTrue();
     }
 
     @Test

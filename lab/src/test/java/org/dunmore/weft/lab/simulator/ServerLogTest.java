@@ -153,11 +153,14 @@ class ServerLogTest {
         owner.awaitReplication(10_000);
 
         owner.restartServer(SimulatedServer::replaceKey);
-        simulation.runFor(130_000);
+        simulation.runFor(20_000);
 
         ServerLogStatus status = owner.getLog().getStatus();
         assertThat(status.lockedGenerations()).isEmpty();
         assertThat(status.getUncopiedCount()).isZero();
+        assertThat(owner.listHolders()).hasSize(3);
+        // The replicas keep the old log until they have confirmed the new one after its last merge.
+        simulation.runFor(110_000);
         assertThat(owner.listHolders())
                 .hasSize(3)
                 .allMatch(holder -> owner.getHostedBytes(holder) <= status.byteCount());

@@ -461,7 +461,7 @@ class HttpServerTest implements CommitGate {
 
     @Test
     @Tag("slow")
-    @Timeout(300) // Filling the kernel's send buffer with key updates takes 15 s of CPU time.
+    @Tag("uncontended") // Filling the kernel's send buffer with key updates takes 15 s of CPU time.
     void tlsServesALargeResponseButClosesOnUnreadKeyUpdates() throws Exception {
         startTlsServer(LIMITS);
         SSLContext client = SSLContext.getInstance("TLSv1.3");
