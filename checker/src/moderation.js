@@ -196,6 +196,7 @@ class RedactionRule {
 
 /**
  * The valid seals that no valid event with the same key follows. Each is in force, also if it loses its key to a seal.
+ * So is an automatic seal that only moderators' seals among those follow.
  * @param {import("./replica.js").Replica} replica @param {PossibleModeration} possible
  */
 function listSealHeads({ room, frontier, stateEvents }, possible) {
@@ -216,12 +217,17 @@ function listSealHeads({ room, frontier, stateEvents }, possible) {
     );
   const getFrontier = (/** @type {StateEvent} */ seal) =>
     /** @type {RoomEvent} */ (room.eventsById.get(seal.id)).frontierAfter;
-  return seals.filter(
-    (seal) =>
-      !seals.some(
-        (later) => later !== seal && later.stateKey === seal.stateKey && includesEvent(getFrontier(later), seal),
-      ),
-  );
+  const selectHeads = (/** @type {StateEvent[]} */ events) =>
+    events.filter(
+      (seal) =>
+        !events.some(
+          (later) => later !== seal && later.stateKey === seal.stateKey && includesEvent(getFrontier(later), seal),
+        ),
+    );
+  const heads = selectHeads(seals);
+  const manualHeads = heads.filter(({ content }) => content.sealed === true && content.automatic !== true);
+  const replacedSeals = selectHeads(seals.filter((seal) => !manualHeads.includes(seal)));
+  return [...heads, ...replacedSeals.filter(({ content }) => content.automatic === true)];
 }
 
 /** The effect of moderation in one replica's current state. */

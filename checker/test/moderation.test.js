@@ -215,3 +215,24 @@ test("in every version, each of two concurrent seals voids what is outside its o
     assert.equal((await withRunDirectory(record, checkRun)).counts.void_events, 1);
   }
 });
+
+test("a moderator's seal keeps the automatic seal that it replaces in force, and no other", async () => {
+  for (const version of ["12", "org.dunmore.weft.3"]) {
+    for (const automatic of [true, false]) {
+      const builder = new RoomBuilder(3);
+      const setup = builder.addSetup(CREATOR, { [MEMBER]: 50 }, [MEMBER, ATTACKER], version);
+      const message = builder.addMessage(ATTACKER, "in the past of the second seal");
+      const first = builder.addState(
+        CREATOR,
+        SEAL,
+        `user:${ATTACKER}`,
+        { sealed: true, automatic },
+        { cites: [setup.at(-1)] },
+      );
+      builder.addState(MEMBER, SEAL, `user:${ATTACKER}`, { sealed: true }, { cites: [message, first] });
+      const record = createEmptyRecord(builder);
+      record.exports["0-0"] = builder.createExport();
+      assert.equal((await withRunDirectory(record, checkRun)).counts.void_events ?? 0, automatic ? 1 : 0);
+    }
+  }
+});

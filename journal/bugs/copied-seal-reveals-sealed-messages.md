@@ -6,4 +6,4 @@
 - **Fix.** No copy replaces a moderator's seal in force with another seal. An `org.dunmore.weft.seal_receipt` carries the copy's mark instead.
   Writing nothing would not do: a later lift would be concurrent with the old room's seal, and lose to it.
 - **Test.** `UpgradeSealTest`.
-- **Cost.** One more state event type. The replacement keeps the first seal's reason. A server of 0.4.0 still writes the copy, and a copy still replaces an automatic seal.
+- **Cost.** One more state event type. The replacement keeps the first seal's reason. A server of 0.4.0 still writes the copy.

@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.EventTypes;
@@ -11,7 +12,7 @@ import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 
-/** The seals that lose their key to a concurrent seal, and stay in force beside it (docs/spec/history.md). */
+/** The seals that stay in force beside the one in the state: concurrent ones, and automatic ones that a moderator's seal has replaced (docs/spec/history.md). */
 final class ConcurrentSeals {
     private ConcurrentSeals() {}
 
@@ -21,17 +22,40 @@ final class ConcurrentSeals {
 
     /** Returns the seals in force with {@code stateKey}, other than the one in the current state. */
     static List<StateEvent> listSeals(Room room, RightRevocations revocations, String stateKey) {
-        RoomState state = room.getCurrentState();
-        StateEvent winner = state.get(EventTypes.SEAL, stateKey);
+        StateEvent winner = room.getCurrentState().get(EventTypes.SEAL, stateKey);
         if (winner == null
-                || winner.getFrontierAfter() == room.getCurrentFrontier()
+                || (winner.getFrontierAfter() == room.getCurrentFrontier() && !isReplacingManualSeal(room, winner))
                 || !(hasRegisters(room) || Seals.isInForce(room, winner))) {
             return List.of();
         }
+        List<StateEvent> heads = listHeads(room, revocations, stateKey, List.of());
+        List<StateEvent> manualHeads =
+                heads.stream().filter(head -> isReplacingManualSeal(room, head)).toList();
+        Stream<StateEvent> replacedSeals = manualHeads.isEmpty()
+                ? Stream.empty()
+                : listHeads(room, revocations, stateKey, manualHeads).stream()
+                        .filter(seal -> AutomaticSeals.isAutomatic(room, seal));
+        return Stream.concat(heads.stream(), replacedSeals)
+                .distinct()
+                .filter(seal -> !seal.equals(winner) && Seals.isInForce(room, seal))
+                .toList();
+    }
+
+    private static boolean isReplacingManualSeal(Room room, StateEvent seal) {
+        return !room.getStateGraph().isOnlyEventOfKey(seal)
+                && Seals.isInForce(room, seal)
+                && !AutomaticSeals.isAutomatic(room, seal);
+    }
+
+    /** Returns the valid events with {@code stateKey} that no other follows, as if {@code omittedSeals} did not exist. */
+    private static List<StateEvent> listHeads(
+            Room room, RightRevocations revocations, String stateKey, List<StateEvent> omittedSeals) {
+        RoomState state = room.getCurrentState();
         StateGraph graph = room.getStateGraph();
         List<StateEvent> heads = new ArrayList<>();
         for (StateEvent event : graph.listEventsOfKey(EventTypes.SEAL, stateKey).reversed()) {
-            if (heads.stream().noneMatch(head -> graph.includesEvent(head.getFrontierBefore(), event))
+            if (!omittedSeals.contains(event)
+                    && heads.stream().noneMatch(head -> graph.includesEvent(head.getFrontierBefore(), event))
                     && graph.includesEvent(room.getCurrentFrontier(), event)
                     && (hasRegisters(room)
                             ? !state.isCanceled(event)
@@ -39,9 +63,7 @@ final class ConcurrentSeals {
                 heads.add(event);
             }
         }
-        return heads.stream()
-                .filter(head -> !head.equals(winner) && Seals.isInForce(room, head))
-                .toList();
+        return heads;
     }
 
     /** Returns whether the seal in the current state lacks a stored event of its key in its past. */

@@ -1,13 +1,17 @@
 package org.dunmore.weft.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A second upgrade of a room whose first one was withdrawn. */
 @Tag("slow")
@@ -22,17 +26,11 @@ class RepeatedUpgradeTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the second upgrade's redaction of the first tombstone needs only the redact level",
-            withExceptions = AssertionError.class)
     void canceledSecondUpgradeKeepsTheFirstUpgrade() {
         assertFirstUpgradeOutlastsCanceledWithdrawal(true);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the replacement inherits the levels that closed the old room",
-            withExceptions = AssertionError.class)
     void memberMaySendInTheSecondReplacement() {
         upgradeAndMove(roomId);
         putState(creator, roomId, TOMBSTONE, "{}");
@@ -41,6 +39,47 @@ class RepeatedUpgradeTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(member.sendText(newId, "text").status()).isEqualTo(200);
+    }
+
+    @Test
+    void secondReplacementKeepsALevelThatAUserSetAfterTheWithdrawal() {
+        upgradeAndMove(roomId);
+        putState(creator, roomId, TOMBSTONE, "{}");
+        ObjectNode levels = (ObjectNode) getState(creator, roomId, EventTypes.POWER_LEVELS);
+        putState(
+                creator,
+                roomId,
+                EventTypes.POWER_LEVELS,
+                levels.put("events_default", 60).toString());
+        String newId = upgradeAndMove(roomId);
+        federation.awaitQuiescence();
+
+        assertThat(readValue(newId, EventTypes.POWER_LEVELS, "/events_default")).isEqualTo("60");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"12", "org.dunmore.weft.2", DEFAULT_VERSION})
+    void memberMaySendInTheThirdReplacement(String version) {
+        String oldId = createRoom(version, 100);
+        upgradeAndMove(oldId);
+        putState(creator, oldId, TOMBSTONE, "{}");
+        upgradeAndMove(oldId);
+        redactState(creator, oldId, TOMBSTONE);
+        String newId = upgradeAndMove(oldId);
+        federation.awaitQuiescence();
+
+        assertThat(member.sendText(newId, "text").status()).isEqualTo(200);
+    }
+
+    @Test
+    void repeatedTombstoneCanBeWithdrawn() {
+        assertFirstUpgradeOutlastsCanceledWithdrawal(true);
+        String firstId = readValue(roomId, TOMBSTONE, "/replacement_room");
+        redactState(creator, roomId, TOMBSTONE);
+        federation.awaitQuiescence();
+
+        assertThat(readValue(roomId, TOMBSTONE, "/replacement_room")).isEmpty();
+        assertThat(upgradeAndMove(roomId)).isNotEqualTo(firstId);
     }
 
     private void assertFirstUpgradeOutlastsCanceledWithdrawal(boolean upgradesAgain) {

@@ -13,14 +13,24 @@ import tools.jackson.databind.JsonNode;
 class UpgradeInviteeVersionTest extends UpgradeFixture {
     @Test
     void upgradeSelectsAVersionThatAnInviteesServerSupports() {
+        assertThat(selectVersion(List.of(RoomVersion.WEFT_3))).isEqualTo(RoomVersion.WEFT_2.getIdentifier());
+    }
+
+    @Test
+    void inviteesServerThatLacksBothVersionsLowersNothing() {
+        assertThat(selectVersion(List.of(RoomVersion.WEFT_2, RoomVersion.WEFT_3)))
+                .isEqualTo(DEFAULT_VERSION);
+    }
+
+    private String selectVersion(List<RoomVersion> missingVersions) {
         String roomId = federation.createRoom(
                 creator, "{'room_version':'org.dunmore.weft.1','invite':['%s']}".formatted(guest.id), member);
         west.gateway.peerStatuses =
-                List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_3), Release.CURRENT));
+                List.of(new PeerStatus("b.test", null, true, 1, -1, "", missingVersions, Release.CURRENT));
 
         JsonNode report =
                 creator.get("/_weft/client/v1/rooms/" + roomId + "/upgrade").assertOk();
 
-        assertThat(report.path("new_version").stringValue()).isEqualTo(RoomVersion.WEFT_2.getIdentifier());
+        return report.path("new_version").stringValue();
     }
 }

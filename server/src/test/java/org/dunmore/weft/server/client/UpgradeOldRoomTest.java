@@ -111,6 +111,31 @@ class UpgradeOldRoomTest extends UpgradeFixture {
     }
 
     @Test
+    void repeatedClosingThatArrivesAfterTheReopeningIsUndone() {
+        String oldId = createRoom("org.dunmore.weft.2", 100);
+        ObjectNode levels = (ObjectNode) getState(creator, oldId, EventTypes.POWER_LEVELS);
+        putState(
+                creator, oldId, EventTypes.POWER_LEVELS, levels.put("redact", 0).toString());
+        federation.exchangeEvents();
+        federation.isolateServers();
+        setLevel(creator, oldId, admin, 99);
+        upgradeRoom(admin, oldId);
+        west.pullFrom(north, oldId);
+        federation.awaitQuiescence();
+        member.sendText(oldId, "reopened").assertOk();
+        ObjectNode closedLevels = (ObjectNode) getState(admin, oldId, EventTypes.POWER_LEVELS);
+        putState(
+                admin,
+                oldId,
+                EventTypes.POWER_LEVELS,
+                closedLevels.put("events_default", 50).toString());
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(member.sendText(oldId, "reopened again").status()).isEqualTo(200);
+    }
+
+    @Test
     void rejoinAfterAConcurrentLeaveStaysInTheReplacement() {
         putState(creator, roomId, EventTypes.JOIN_RULES, "{'join_rule':'public'}");
         federation.exchangeEvents();

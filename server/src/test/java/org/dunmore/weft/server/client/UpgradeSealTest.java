@@ -7,7 +7,8 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seals of one user in both an old room and its replacement. */
 @Tag("slow")
@@ -61,12 +62,13 @@ class UpgradeSealTest extends UpgradeFixture {
         assertMessageStatus(200);
     }
 
-    @Test
-    @ExpectedToFail(value = "the copy replaces the automatic seal", withExceptions = AssertionError.class)
-    void copyOfAConcurrentSealRevealsNothingThatAnAutomaticSealHides() {
+    @ParameterizedTest
+    @ValueSource(strings = {"12", "org.dunmore.weft.2", DEFAULT_VERSION})
+    void copyOfAConcurrentSealRevealsNothingThatAnAutomaticSealHides(String version) {
         federation.splitOff(east);
         putState(moderator, roomId, sealKey, "{'sealed':true}");
-        newId = upgradeRoom(creator, roomId);
+        newId = creator.post("/rooms/" + roomId + "/upgrade", "{'new_version':'%s'}".formatted(version))
+                .getString("replacement_room");
         federation.awaitQuiescence();
         federation.isolateServers();
         String ignoredId = admin.put("/rooms/" + newId + "/state/" + TOPIC, "{'topic':'ignored'}")
@@ -84,6 +86,14 @@ class UpgradeSealTest extends UpgradeFixture {
         }
 
         assertMessageStatus(404);
+        String earlierEventId = sealedEventId;
+        sealedEventId = member.sendText(newId, "spared by the automatic seal").getString("event_id");
+        assertMessageStatus(404);
+
+        putState(admin, newId, sealKey, "{'sealed':false}");
+        assertMessageStatus(200);
+        sealedEventId = earlierEventId;
+        assertMessageStatus(200);
     }
 
     private void upgradeAndSeal() {

@@ -62,9 +62,10 @@ final class EntryMerger {
                 .toList();
     }
 
-    /** Among equal values, the later room wins, and then the event that its own room has selected. */
+    /** Among equal values, a moderator's seal wins against an automatic one. Then the later room wins, and then the event that its own room has selected. */
     private Comparator<StateWrite> createPrecedence(CopiedRegister register) {
         return Comparator.comparingLong(register::getValue)
+                .thenComparing(StateWrite::isAutomaticSeal)
                 .thenComparingInt(write -> -graph.nodes.indexOf(graph.getNode(write.room())))
                 .thenComparing(write -> !write.isInLineageOf(write.room().getCurrentFrontier()))
                 .thenComparing(write -> write.event().getId());

@@ -63,9 +63,17 @@ final class InviteeServers {
                 streamPeers(invitees), isDirect && invitees.size() == 1 ? RoomVersion.MATRIX_12 : RoomVersion.WEFT_2);
     }
 
-    /** Like {@link #selectDefaultVersion}, for the member servers of a room of {@code oldVersion}. A lowered version must be newer than that. */
-    RoomVersion selectUpgradeVersion(Set<String> serverNames, RoomVersion oldVersion) {
-        RoomVersion version = selectVersion(streamNamedPeers(serverNames), RoomVersion.WEFT_2);
+    /**
+     * Like {@link #selectDefaultVersion}, for a room of {@code oldVersion}. A lowered version must be newer than that. An invitee's server
+     * that lacks the lowered version too is no reason for it.
+     */
+    RoomVersion selectUpgradeVersion(Set<String> memberNames, Set<String> inviteeNames, RoomVersion oldVersion) {
+        RoomVersion version = selectVersion(
+                Stream.concat(
+                        streamNamedPeers(memberNames),
+                        streamNamedPeers(inviteeNames)
+                                .filter(peer -> !peer.missingRoomVersions().contains(RoomVersion.WEFT_2))),
+                RoomVersion.WEFT_2);
         return version.compareTo(oldVersion) > 0
                 ? version
                 : context.config().client().defaultRoomVersion();

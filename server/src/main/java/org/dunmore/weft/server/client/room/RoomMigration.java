@@ -214,7 +214,15 @@ final class RoomMigration {
                 : reconciler
                         .reconcileChanges(room, successor, upgraderIds, tombstone.getSender())
                         .thenCompose(_ -> services.rooms().prepareRoom(room.getId()))
+                        .thenRun(this::repeatRedactedTombstone)
                         .thenRun(this::keepRoomClosed);
+    }
+
+    /** Clients and servers of 0.4.0 follow no redacted tombstone. For this release, a tombstone in a replaced room decides nothing. */
+    private void repeatRedactedTombstone() {
+        if (successorId.equals(links.findRedactedSuccessorId(room))) {
+            services.findLocalUpgrader(room).ifPresent(userId -> services.authorTombstone(room, userId, successorId));
+        }
     }
 
     /** In the earlier room versions, concurrent levels can displace those that closed the room. A user's decision to reopen it stays. */

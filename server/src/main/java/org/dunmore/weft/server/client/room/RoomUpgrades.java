@@ -104,6 +104,11 @@ public final class RoomUpgrades {
         }
 
         void closeRoom(Room room, String userId, RoomId successorId) {
+            authorTombstone(room, userId, successorId);
+            raiseMessageLevel(room, userId);
+        }
+
+        void authorTombstone(Room room, String userId, RoomId successorId) {
             boolean hasLevel = UpgradeLinks.hasTombstoneLevel(room.getCurrentState(), userId);
             rooms.authorEvent(
                     room,
@@ -124,7 +129,6 @@ public final class RoomUpgrades {
                                 .put("msgtype", "m.notice")
                                 .put("body", "This room continues in " + successorId));
             }
-            raiseMessageLevel(room, userId);
         }
 
         void raiseMessageLevel(Room room, String userId) {
@@ -286,7 +290,7 @@ public final class RoomUpgrades {
                 .forEach(
                         creator -> create.withArrayProperty(ADDITIONAL_CREATORS).add(creator));
 
-        ObjectNode levels = LevelDocument.readContent(room, room.getCurrentState());
+        ObjectNode levels = new RoomReopener(services, links, room).readOpenLevels();
         ObjectNode users = levels.withObjectProperty(LevelDocument.USERS);
         long highestLevel =
                 users.valueStream().mapToLong(JsonNode::longValue).reduce(RoomPlan.ADMINISTRATOR_LEVEL, Math::max);
@@ -334,9 +338,11 @@ public final class RoomUpgrades {
 
     /** Selects a version if {@code requestedVersion} is null. Lists the member servers that lack it, and those whose release is unknown. */
     private CompletableFuture<ObjectNode> checkServers(Room room, @Nullable RoomVersion requestedVersion) {
-        Set<String> serverNames = new TreeSet<>(room.getServers().getJoinedServers());
+        Set<String> memberNames = Set.copyOf(room.getServers().getJoinedServers());
+        Set<String> inviteeNames = listOutdatedInviteeServers(room);
+        Set<String> serverNames = new TreeSet<>(memberNames);
         serverNames.remove(context.serverName());
-        serverNames.addAll(listOutdatedInviteeServers(room));
+        serverNames.addAll(inviteeNames);
         return services.memberships()
                 .inviteeServers
                 .probeNamedServers(serverNames)
@@ -346,7 +352,9 @@ public final class RoomUpgrades {
                             : services.memberships()
                                     .inviteeServers
                                     .selectUpgradeVersion(
-                                            serverNames, room.getStateGraph().getRoomVersion());
+                                            memberNames,
+                                            inviteeNames,
+                                            room.getStateGraph().getRoomVersion());
                     ObjectNode report = JsonFields.createObject().put("new_version", version.getIdentifier());
                     ArrayNode outdatedNames = report.putArray(OUTDATED_SERVERS);
                     for (PeerStatus peer : context.gateway().getPeerStatuses()) {
@@ -362,7 +370,7 @@ public final class RoomUpgrades {
     }
 
     /** An invitee's server counts only if it has said that it lacks a version, so an invite to an unknown one delays nothing. */
-    private List<String> listOutdatedInviteeServers(Room room) {
+    private Set<String> listOutdatedInviteeServers(Room room) {
         Set<String> serverNames = room.getCurrentState().selectEvents(StateCategory.INVITE).stream()
                 .filter(invite -> !Declines.isDeclined(context.store(), invite))
                 .map(invite -> Identifiers.getServerName(invite.getStateKey()))
@@ -371,7 +379,7 @@ public final class RoomUpgrades {
                 .filter(peer -> serverNames.contains(peer.name())
                         && !peer.missingRoomVersions().isEmpty())
                 .map(PeerStatus::name)
-                .toList();
+                .collect(Collectors.toSet());
     }
 
     private static @Nullable RoomVersion parseOptionalVersion(@Nullable String identifier) {

@@ -115,7 +115,9 @@ final class StateCopier {
             }
         }
         List<StateWrite> restrictions = result.uncopiedRestrictions();
-        if (restrictions.isEmpty() && Objects.equals(winner, current)) {
+        // A copy that is concurrent with an automatic seal is in force beside it.
+        boolean hasAutomaticSeal = current != null && current.isBanOrSeal() && current.isAutomaticSeal();
+        if (restrictions.isEmpty() && (Objects.equals(winner, current) || hasAutomaticSeal)) {
             return KeyChange.NONE;
         }
         CopyContent content = winner != null

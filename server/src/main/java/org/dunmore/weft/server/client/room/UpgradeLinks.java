@@ -156,9 +156,24 @@ final class UpgradeLinks {
 
     /** The redaction of a tombstone that was already replaced decides nothing, also if a heal cancels that replacement. */
     private static boolean endsLink(RoomState stateBefore, String senderId, StateEvent tombstone) {
-        StateEvent current = stateBefore.get(tombstone.getType(), "");
-        return mayUpgrade(stateBefore, senderId)
-                && (current == null || current.equals(tombstone) || !current.hasInLineage(tombstone));
+        return mayUpgrade(stateBefore, senderId) && !isReplaced(stateBefore, tombstone);
+    }
+
+    private static boolean isReplaced(RoomState state, StateEvent tombstone) {
+        StateEvent current = state.get(tombstone.getType(), "");
+        return current != null && !current.equals(tombstone) && current.hasInLineage(tombstone);
+    }
+
+    /** Returns the successor of the current tombstone if that was redacted while an event that is now canceled had replaced it. */
+    @Nullable
+    RoomId findRedactedSuccessorId(Room room) {
+        Tombstone tombstone = findTombstone(room, room.getCurrentFrontier());
+        StoredEvent redaction = tombstone == null ? null : findRedaction(room, tombstone.event.getPosition());
+        return tombstone != null
+                        && redaction != null
+                        && isReplaced(room.getState(redaction.getFrontierBefore()), tombstone.event)
+                ? tombstone.successorId
+                : null;
     }
 
     /** Stores the links of the tombstones of {@code room}, which an erasure would remove. */
