@@ -7,6 +7,10 @@ cd "$(dirname "$(readlink -f "$0")")/.."
 # Ends a stage that hangs. With fewer than 8 cores, the stages that run together wait for CPU time.
 STAGE_TIMEOUT_SECONDS=$(($(nproc) < 8 ? 3600 : 1800))
 OUTPUT_DIRECTORY=build/test
+MIN_NODE_VERSION=20.12
+# Required by matrix-js-sdk.
+MIN_INTEROP_NODE_VERSION=22
+NODE_PREFIX=$PWD/build/node
 # A stage can keep about four cores busy, but spends much of its time in waits.
 MAX_PARALLEL_STAGES=$(($(nproc) / 4 + 3))
 # Linux divides CPU time equally between sessions, and each server of a scenario is a session. Beside scenarios, other
@@ -33,7 +37,14 @@ find_skip_reason() {
     operations) find_missing_programs curl jq openssl ;;
     shell) find_missing_programs shellcheck ;;
     rebuild) if ((EUID == 0)); then find_missing_programs strace mkfs.ext4; else echo "mounts need root"; fi ;;
-    checker | docs) find_node_problem ;;
+    checker | docs) find_node_problem "$MIN_NODE_VERSION" ;;
+    interop)
+      if ((EUID == 0)); then
+        PATH=$NODE_PREFIX/bin:$PATH find_node_problem "$MIN_INTEROP_NODE_VERSION"
+      else
+        echo "network namespaces need root"
+      fi
+      ;;
     *) ((EUID == 0)) || echo "network namespaces need root" ;;
   esac
 }
@@ -54,6 +65,13 @@ install_ntfy() {
   fi
 }
 
+# Only the stage interop uses this Node.js, so the others still test MIN_NODE_VERSION where the machine has that.
+install_node() {
+  if [[ -n $(find_skip_reason interop) ]] && command -v micromamba >/dev/null; then
+    micromamba create --quiet --yes --prefix "$NODE_PREFIX" --channel conda-forge nodejs=24
+  fi
+}
+
 find_missing_programs() {
   local program missing_programs=()
   for program in "$@"; do
@@ -62,10 +80,10 @@ find_missing_programs() {
   ((${#missing_programs[@]} == 0)) || echo "needs ${missing_programs[*]}"
 }
 
-# Prints why the npm packages cannot run, or nothing.
+# Usage: find_node_problem MIN_VERSION. Prints why the npm packages cannot run, or nothing.
 find_node_problem() {
-  command -v npm >/dev/null && printf '%s\n' v20.12 "$(node --version)" | sort --version-sort --check=quiet ||
-    echo "needs npm and Node.js 20.12 or later"
+  command -v npm >/dev/null && printf '%s\n' "v$1" "$(node --version)" | sort --version-sort --check=quiet ||
+    echo "needs npm and Node.js $1 or later"
 }
 
 run_stage() {
@@ -74,6 +92,7 @@ run_stage() {
     shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh ;;
     java | cluster | multi-host | operations | full-disk | rebuild) "scripts/test-$1.sh" ;;
     scenario-*) ./weft scenario run "scenarios/ci/${1#scenario-}.json" --report "$OUTPUT_DIRECTORY/$1.json" ;;
+    interop) cd interop && PATH=$NODE_PREFIX/bin:$PATH npm test ;;
     *) cd "$1" && npm test ;;
   esac
 }
@@ -151,8 +170,9 @@ done
 if ((EUID == 0)); then
   scripts/install-packages.sh
   install_ntfy
-  if [[ -n $(find_node_problem) ]]; then
-    echo "weft: ./weft test $(find_node_problem); found Node.js $(node --version)" >&2
+  install_node
+  if [[ -n $(find_node_problem "$MIN_NODE_VERSION") ]]; then
+    echo "weft: ./weft test $(find_node_problem "$MIN_NODE_VERSION"); found Node.js $(node --version)" >&2
     exit 1
   fi
 else
@@ -163,7 +183,7 @@ install_npm_packages &
 WEFT_RELEASE=$(scripts/build.sh)
 wait $!
 # In a short scenario, the C2 compiler costs the runner more CPU time than it saves.
-export WEFT_RELEASE OUTPUT_DIRECTORY WEFT_JVM_OPTIONS=-XX:TieredStopAtLevel=1
+export WEFT_RELEASE OUTPUT_DIRECTORY NODE_PREFIX WEFT_JVM_OPTIONS=-XX:TieredStopAtLevel=1
 export -f run_stage
 rm -rf "$OUTPUT_DIRECTORY"
 mkdir -p "$OUTPUT_DIRECTORY"
