@@ -2,7 +2,7 @@
 // Arguments: the server's URL, the user's ID, the device's ID, the access token and optionally "sliding".
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
-import { ClientEvent, createClient, MatrixEvent, SyncState } from "matrix-js-sdk";
+import { ClientEvent, createClient, MatrixError, MatrixEvent, SyncState } from "matrix-js-sdk";
 import { decodeRecoveryKey } from "matrix-js-sdk/lib/crypto-api/index.js";
 import { SlidingSync } from "matrix-js-sdk/lib/sliding-sync.js";
 
@@ -14,7 +14,15 @@ console.log = console.debug = console.info = console.warn = console.error = () =
 
 const [baseUrl = "", userId = "", deviceId = "", accessToken, syncApi] = process.argv.slice(2);
 let recoveryKey = "";
+let keyRecipientIds: string[] = [];
 const client = createClient({
+  fetchFn: (url, options) => {
+    if (url.toString().includes("/sendToDevice/m.room.encrypted/")) {
+      const messages: Record<string, object> = JSON.parse(String(options?.body)).messages;
+      keyRecipientIds.push(...Object.values(messages).flatMap(Object.keys));
+    }
+    return fetch(url, options);
+  },
   baseUrl,
   userId,
   deviceId,
@@ -56,6 +64,50 @@ const commands: Record<string, (...parameters: never[]) => Promise<unknown>> = {
     for (const body of bodies) {
       await client.sendTextMessage(roomId, body);
     }
+  },
+
+  /** Returns the event's ID, and the IDs of the devices to which the SDK sent a room key for it. */
+  async sendMessage(roomId: string, body: string) {
+    keyRecipientIds = [];
+    const { event_id: eventId } = await client.sendTextMessage(roomId, body);
+    return [eventId, keyRecipientIds];
+  },
+
+  /** Returns the IDs of the users and devices for which the SDK would encrypt, or null if it could not send. */
+  async listRecipients(roomId: string) {
+    client.retryImmediately();
+    const room = client.getRoom(roomId);
+    if (room?.getMyMembership() !== "join" || !(await cryptoApi.isEncryptionEnabledInRoom(roomId))) {
+      return null;
+    }
+    const userIds = (await room.getEncryptionTargetMembers()).map((member) => member.userId);
+    // Like a first send, this queries the server only for the users whom the SDK does not track yet.
+    const devicesByUser = await cryptoApi.getUserDeviceInfo(userIds, true);
+    return [...userIds, ...[...devicesByUser.values()].flatMap((devices) => [...devices.keys()])];
+  },
+
+  /** Returns the HTTP status. A cross-signed device first sends the invitee a file with the room's earlier keys. */
+  async inviteUser(roomId: string, inviteeId: string) {
+    try {
+      await client.invite(roomId, inviteeId);
+      return 200;
+    } catch (error) {
+      if (error instanceof MatrixError) return error.httpStatus;
+      throw error;
+    }
+  },
+
+  async getMembership(roomId: string) {
+    client.retryImmediately();
+    return client.getRoom(roomId)?.getMyMembership();
+  },
+
+  async joinRoom(roomId: string) {
+    await client.joinRoom(roomId);
+  },
+
+  async createCrossSigningKeys() {
+    await cryptoApi.bootstrapCrossSigning({});
   },
 
   /** Returns what the SDK shows of a room, from its sync responses alone. */
