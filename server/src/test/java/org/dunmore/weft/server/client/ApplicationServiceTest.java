@@ -565,9 +565,6 @@ class ApplicationServiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the delivery of the invite moves the cursor past the earlier events",
-            withExceptions = AssertionError.class)
     void eventThatReturnsBeforeTheAliasOfARoomWithAnInvitedUserIsDelivered() throws InterruptedException {
         bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
         takeAcceptedAttempt();
@@ -585,7 +582,7 @@ class ApplicationServiceTest {
 
         texts.addAll(takeTextsUntil(amal, "last"));
 
-        assertThat(texts).contains("early");
+        assertThat(texts).containsOnlyOnce("early", "m.room.member", "last");
     }
 
     private void registerService(ApiFixture fixture, String serviceId) {

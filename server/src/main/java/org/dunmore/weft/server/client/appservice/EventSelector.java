@@ -95,6 +95,16 @@ final class EventSelector {
         return createFilter(room, createAliasTest(room));
     }
 
+    /** Like {@link #createFilter}, for the events that concern the service by nothing but an alias. */
+    @Nullable
+    BiPredicate<StoredEvent, EventBody> createAliasOnlyFilter(Room room) {
+        Predicate<StoredEvent> aliasTest = createAliasTest(room);
+        BiPredicate<StoredEvent, EventBody> otherFilter = createFilter(room, null);
+        return aliasTest == null
+                ? null
+                : (event, body) -> aliasTest.test(event) && (otherFilter == null || !otherFilter.test(event, body));
+    }
+
     /** Returns whether {@code event} concerns the service only by an alias whose deletion the server log can still return. */
     boolean needsUnconfirmedAlias(Room room, StoredEvent event) {
         if (!mayLackAliasDeletion(room)) {

@@ -19,6 +19,9 @@ import org.dunmore.weft.server.client.render.EventRenderer;
 import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.sync.TimelineApi;
 import org.dunmore.weft.server.config.ApplicationService;
+import org.dunmore.weft.server.feed.FeedCursors;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RoomTransactions {
     private static final int RENDERED_EVENT_BYTES = 512;
+    private static final int REPLAY_ID_INPUT = -1;
 
     /** Bounds the search for the tips of a skipped history. */
     private static final int MAX_SCANNED_EVENT_COUNT = 1024;
@@ -39,6 +43,10 @@ final class RoomTransactions {
     private final GapWaits gapWaits;
     private final TransactionCursors logCursors;
     private final TransactionCursors retractionCursors;
+
+    // The range of each log that was read while the server log could still return an alias of the room.
+    private final TransactionCursors replayCursors;
+    private final FeedCursors replayEndPositions;
 
     RoomTransactions(
             ServerContext context,
@@ -61,6 +69,9 @@ final class RoomTransactions {
         ToIntFunction<Room> retractionCounts = room -> Retractions.readCount(context.store(), room);
         retractionCursors =
                 new TransactionCursors(context, "retractions " + service.id(), retractionCounts, retractionCounts);
+        replayCursors = new TransactionCursors(context, "alias replay " + service.id(), _ -> 0, Room::getLength);
+        replayEndPositions = new FeedCursors(
+                context.store(), context.rooms(), "end of alias replay " + service.id(), _ -> 0, Room::getLength);
     }
 
     TransactionSource getSource(Room room) {
@@ -85,7 +96,8 @@ final class RoomTransactions {
         @Override
         public boolean hasOpenTransaction() {
             return transactions.logCursors.hasOpenTransaction(room)
-                    || transactions.retractionCursors.hasOpenTransaction(room);
+                    || transactions.retractionCursors.hasOpenTransaction(room)
+                    || transactions.replayCursors.hasOpenTransaction(room);
         }
     }
 
@@ -121,6 +133,13 @@ final class RoomTransactions {
     }
 
     private @Nullable Transaction readTransaction(Room room) {
+        if (isReplayDue(room)) {
+            BiPredicate<StoredEvent, EventBody> aliasFilter = selector.createAliasOnlyFilter(room);
+            if (aliasFilter != null) {
+                return new Reader(timeline.getView(room), aliasFilter).replayEvents();
+            }
+            replayCursors.setPosition(room, replayEndPositions.getPosition(room));
+        }
         BiPredicate<StoredEvent, EventBody> filter = selector.createFilter(room);
         if (filter == null && selector.mayLackAliases()) {
             return null;
@@ -153,6 +172,25 @@ final class RoomTransactions {
         return retractions.isSearchPending() ? new Transaction() : null;
     }
 
+    private boolean hasReplayRange(Room room) {
+        return replayCursors.getPosition(room) < replayEndPositions.getPosition(room);
+    }
+
+    private boolean isReplayDue(Room room) {
+        return replayCursors.hasOpenTransaction(room)
+                || (hasReplayRange(room)
+                        && !selector.mayLackAliases()
+                        && !logCursors.hasOpenTransaction(room)
+                        && !retractionCursors.hasOpenTransaction(room));
+    }
+
+    private void extendReplayRange(Room room, int position) {
+        if (!hasReplayRange(room)) {
+            replayCursors.setPosition(room, position);
+        }
+        replayEndPositions.setPosition(room, Math.max(position + 1, replayEndPositions.getPosition(room)));
+    }
+
     /** Without tips, a data loss would send the history that precedes the service's registration. */
     private void recordSkippedHistory(Room room) {
         int position = logCursors.getPosition(room);
@@ -181,11 +219,15 @@ final class RoomTransactions {
                     .map(room::findPosition)
                     .filter(position -> position >= startPosition)
                     .toList();
+            IntList rejectedPositions = new IntArrayList();
             int endPosition = logCursors.readEntries(room, room.getLength(), transaction, position -> {
                 StoredEvent event = room.getEvent(position);
                 transaction.addIdInput(event.getId());
                 if (tipPositions.stream().noneMatch(tipPosition -> view.isInPast(event, tipPosition))) {
                     addEvent(event);
+                    if (selector.mayLackAliases() && event.isAccepted() && !event.isMerge() && !filter.test(event, event.getLocalBody())) {
+                        rejectedPositions.add(position);
+                    }
                 } else {
                     retractIfVoid(event);
                 }
@@ -193,9 +235,24 @@ final class RoomTransactions {
             return transaction.setAcknowledgement(() -> {
                 if (!room.isDeleted()) {
                     logCursors.setPosition(room, endPosition);
+                    rejectedPositions.forEach((int position) -> extendReplayRange(room, position));
                     if (!transaction.isEmpty()) {
                         tips.addEvents(room, startPosition, endPosition);
                     }
+                }
+            });
+        }
+
+        Transaction replayEvents() {
+            // The service would discard a transaction with the ID of the first pass.
+            transaction.addIdInput(REPLAY_ID_INPUT);
+            int endPosition = replayCursors.readEntries(room, replayEndPositions.getPosition(room), transaction, position -> {
+                transaction.addIdInput(room.getEvent(position).getId());
+                addEvent(room.getEvent(position));
+            });
+            return transaction.setAcknowledgement(() -> {
+                if (!room.isDeleted()) {
+                    replayCursors.setPosition(room, endPosition);
                 }
             });
         }
