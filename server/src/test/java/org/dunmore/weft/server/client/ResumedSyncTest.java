@@ -54,7 +54,6 @@ class ResumedSyncTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void rejoinAfterACanceledKickRepeatsNoMessage() {
         ApiFixture remoteServer = new ApiFixture("b.test");
         User moderator = remoteServer.registerUser("cy");

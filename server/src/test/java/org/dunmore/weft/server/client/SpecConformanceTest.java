@@ -6,6 +6,7 @@ import java.util.List;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Behavior that the announced versions of the Matrix client API specify. */
@@ -17,7 +18,6 @@ class SpecConformanceTest {
     private final String roomPath = "/rooms/" + roomId;
 
     @Test
-    @ExpectedToFail(value = "events lack unsigned.membership", withExceptions = AssertionError.class)
     void eventHasTheMembershipOfItsReader() {
         String earlierId = amal.sendText(roomId, "before the join").getString("event_id");
         bo.joinRoom(roomId).assertOk();
@@ -32,9 +32,24 @@ class SpecConformanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the sync omits a room whose invite the client has not received",
-            withExceptions = AssertionError.class)
+    void encryptedEventsOfATimelineHaveTheMembershipOfTheirReader() {
+        amal.put(roomPath + "/send/m.room.encrypted/1", "{}").assertOk();
+        amal.changeMembership(roomId, "invite", bo.id).assertOk();
+        amal.put(roomPath + "/send/m.room.encrypted/2", "{}").assertOk();
+        bo.joinRoom(roomId).assertOk();
+        bo.put(roomPath + "/send/m.room.encrypted/3", "{}").assertOk();
+
+        for (JsonNode events : List.of(
+                bo.get(roomPath + "/messages?dir=f&limit=100").assertOk().get("chunk"),
+                bo.get("/sync").assertOk().at("/rooms/join/" + roomId + "/timeline/events"))) {
+            assertThat(events.valueStream()
+                            .filter(event -> event.get("type").stringValue().equals("m.room.encrypted")))
+                    .map(event -> event.at("/unsigned/membership").asString(""))
+                    .containsExactly("leave", "invite", "join");
+        }
+    }
+
+    @Test
     void inviteAndRejectionBetweenTwoSyncsGiveALeave() {
         String token = bo.get("/sync").getString("next_batch");
         amal.changeMembership(roomId, "invite", bo.id).assertOk();
@@ -42,6 +57,29 @@ class SpecConformanceTest {
 
         assertThat(bo.get("/sync?since=" + token).assertOk().at("/rooms/leave").propertyNames())
                 .containsExactly(roomId);
+    }
+
+    @Test
+    void withdrawnInviteOfAFormerMemberGivesOneLeave() {
+        bo.joinRoom(roomId).assertOk();
+        bo.post(roomPath + "/leave", "{}").assertOk();
+        String token = bo.get("/sync").getString("next_batch");
+        amal.changeMembership(roomId, "invite", bo.id).assertOk();
+        amal.changeMembership(roomId, "kick", bo.id).assertOk();
+
+        Reply reply = bo.get("/sync?since=" + token);
+        assertThat(reply.assertOk().at("/rooms/leave").propertyNames()).containsExactly(roomId);
+        amal.sendText(roomId, "later").assertOk();
+        assertThat(bo.get("/sync?since=" + reply.getString("next_batch")).assertOk().at("/rooms/leave"))
+                .isEmpty();
+    }
+
+    @Test
+    void banOfAStrangerGivesNoLeave() {
+        String token = bo.get("/sync").getString("next_batch");
+        amal.changeMembership(roomId, "ban", bo.id).assertOk();
+
+        assertThat(bo.get("/sync?since=" + token).assertOk().at("/rooms/leave")).isEmpty();
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.client.levels.MergedLevels;
+import org.dunmore.weft.core.auth.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** One device's view of one room. Its {@code access} is valid within one task of the event loop. */
@@ -148,6 +149,11 @@ public record RoomReader(TimelineServices services, Viewer viewer, RoomView view
                 output.beginValue().writeBytes(("{\"room_id\":\"" + getRoom().getId() + "\",").getBytes(UTF_8)));
     }
 
+    /** Like {@link #writeRoomEvent}, but an event of any type gets {@code unsigned.membership}. */
+    public void writeRequestedEvent(RenderedEvent event, JsonOutput output) {
+        writeRoomEvent(event.type().equals(EventTypes.ENCRYPTED) ? event : addMembership(event), output);
+    }
+
     public void writeRoomEvents(String name, List<RenderedEvent> events, JsonOutput output) {
         output.beginArray(name);
         events.forEach(event -> writeRoomEvent(event, output));
@@ -167,8 +173,25 @@ public record RoomReader(TimelineServices services, Viewer viewer, RoomView view
                 dependencies);
     }
 
+    /** Adds the viewer's membership in the state after {@code event}. */
+    private RenderedEvent addMembership(RenderedEvent event) {
+        if (event.position() == RenderedEvent.SYNTHETIC) {
+            return event;
+        }
+        Room room = getRoom();
+        StateEvent member = room.getStateGraph()
+                .getStateEvent(room.getEvent(event.position()).getFrontierAfter(), EventTypes.MEMBER, viewer.userId());
+        Membership membership = member == null
+                        || member.getMembership() == Membership.NONE
+                        || view.getShownPosition(member, event.position()) != member.getPosition()
+                ? Membership.LEAVE
+                : member.getMembership();
+        return event.addUnsignedProperty(("\"membership\":\"" + membership.getJsonValue() + "\"").getBytes(UTF_8));
+    }
+
     private void writeProperties(RenderedEvent event, ByteWriter bytes) {
-        byte[] json = event.json();
+        // Clients explain a missing room key by the membership. The specification lets other events omit it.
+        byte[] json = (event.type().equals(EventTypes.ENCRYPTED) ? addMembership(event) : event).json();
         String transactionId =
                 event.position() != RenderedEvent.SYNTHETIC && event.sender().equals(viewer.userId())
                         ? services.userData().findTransactionId(viewer, getRoom(), event.position())

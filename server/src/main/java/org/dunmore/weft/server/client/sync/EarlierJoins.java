@@ -61,6 +61,26 @@ final class EarlierJoins {
         return resumePosition;
     }
 
+    /** Returns the last position in the range at which an event ends a join of {@code userId}, or -1. */
+    static int findLastDeparture(Room room, String userId, int startPosition, int endPosition) {
+        StateGraph graph = room.getStateGraph();
+        for (int index = graph.getCommittedEventCount() - 1;
+                startPosition < endPosition
+                        && index >= 0
+                        && graph.getEvent(index).getPosition() >= startPosition;
+                index--) {
+            StateEvent event = graph.getEvent(index);
+            StateEvent replaced = event.getReplacedEvent();
+            if (event.getPosition() < endPosition
+                    && isRemovalOf(event, userId)
+                    && replaced != null
+                    && isJoinOf(replaced, userId)) {
+                return event.getPosition();
+            }
+        }
+        return -1;
+    }
+
     /** Returns whether {@code userId} is joined, and was removed at {@code position} or later. */
     static boolean hasRejoinedSince(Room room, String userId, int position) {
         StateGraph graph = room.getStateGraph();

@@ -23,6 +23,7 @@ import org.dunmore.weft.server.client.render.RenderedEvent;
 import org.dunmore.weft.server.client.render.RoomReader;
 import org.dunmore.weft.server.client.render.UserDataSource;
 import org.dunmore.weft.server.client.unread.UnreadCount;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link RoomDelta} of one joined or left room, and the cursor that follows it. */
@@ -133,10 +134,16 @@ final class RoomUpdate {
         HistoryScan scan = new HistoryScan(
                 end, HistoryToken.UNBOUNDED, true, options.timeline().limit(), options.timeline());
         scan.readAtOnce(reader);
+        // The timeline's filter may omit the departure, at which the window would otherwise end.
+        int departurePosition = EarlierJoins.findLastDeparture(
+                room, reader.viewer().userId(), since.position(), Math.min(heldEndPosition, endPosition));
+        Predicate<RenderedEvent> mayBeHeld = event -> event.position() < since.position()
+                || isHeldRemoval(event)
+                || (departurePosition >= 0 && reader.view().isInPast(room.getEvent(event.position()), departurePosition));
         // matrix-js-sdk ignores "limited" if it knows one of the events, and would never request the skipped ones.
         timeline.addAll(scan.getEvents().stream()
                 .takeWhile(event ->
-                        options.resendsRoom() || (event.position() >= since.position() && !isHeldRemoval(event)))
+                        options.resendsRoom() || !mayBeHeld.test(event))
                 .toList()
                 .reversed());
         timeline.subList(0, precedesReplay ? timeline.size() : state.countMisleadingEvents(timeline, endPosition))

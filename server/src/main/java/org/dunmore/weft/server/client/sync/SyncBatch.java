@@ -257,10 +257,10 @@ final class SyncBatch {
         StateEvent join = access.findLatestJoin();
         ChangeLog.RoomVersion version =
                 registry.getChangeLog().getVersion(reader.getRoom().getNumber(), planned.progress.changeNumber());
-        if (cursor == null
+        boolean hasReturnedJoin = cursor == null
                 && !planned.progress.isInitial()
-                && !reader.isForgotten()
-                && EarlierJoins.hasReturnedJoin(reader.getRoom(), viewer.userId(), version, since)) {
+                && EarlierJoins.hasReturnedJoin(reader.getRoom(), viewer.userId(), version, since);
+        if (hasReturnedJoin && !reader.isForgotten()) {
             cursor = planned.options.isPartialView() ? RoomCursor.START.startReplay() : RoomCursor.START;
         }
         // Only a timeline that has one of the client's events lets matrix-js-sdk put the others in order.
@@ -272,8 +272,8 @@ final class SyncBatch {
             user.scheduleWake();
             return;
         }
-        if (join == null) {
-            if (cursor != null) {
+        if (join == null || (hasReturnedJoin && cursor == null)) {
+            if (cursor != null || hasReturnedJoin || hasNewlyEndedInvite(planned, reader, version)) {
                 timelineRoomIds.add(reader.getRoom().getId());
                 closeRoom(reader.getRoom().getId());
             }
@@ -297,6 +297,9 @@ final class SyncBatch {
                 && planned.options.includeLeave()
                 && (access.getMembership() == Membership.LEAVE || access.getMembership() == Membership.BAN);
         if ((!isNewJoin && !access.isJoined() && !isListedAsLeft) || reader.isForgotten()) {
+            if (hasNewlyEndedInvite(planned, reader, version)) {
+                closeRoom(reader.getRoom().getId());
+            }
             completeRoom(reader.getRoom(), null);
         } else if (reader.view().getOrder().indexSlice()
                 && !registry.searchRetractions(planned.room).isLiftPending()) {
@@ -307,6 +310,19 @@ final class SyncBatch {
         } else {
             deferRoom(planned);
         }
+    }
+
+    /** Returns whether an invite or a knock has ended after {@code version}. The client may know it only from a push. */
+    private static boolean hasNewlyEndedInvite(PlannedRoom planned, RoomReader reader, ChangeLog.RoomVersion version) {
+        StateEvent member = reader.access().getMemberEvent();
+        StateEvent replaced = member == null ? null : member.getReplacedEvent();
+        return !planned.progress.isInitial()
+                && member != null
+                && replaced != null
+                && member.getPosition() >= version.length()
+                && (member.getMembership() == Membership.LEAVE || member.getMembership() == Membership.BAN)
+                && (replaced.getMembership() == Membership.INVITE || replaced.getMembership() == Membership.KNOCK)
+                && !reader.isForgotten();
     }
 
     /** A client that followed the room before has kept its events and state, so it skips ahead from where it stopped. */

@@ -22,9 +22,6 @@ class UndeliveredLeaveTest extends TwoServerRoom {
             "{'lists':{'all':{'ranges':[[0,%d]],'timeline_limit':5,'required_state':[['*','*']]}}}";
 
     @Test
-    @ExpectedToFail(
-            value = "a room that is pending after a rollback is skipped once it is forgotten",
-            withExceptions = AssertionFailedError.class)
     void slidingClientGetsTheLeaveOfAForgottenRoomAfterARestore() {
         TestUser dave = west.getUser("dave");
         RoomId busyRoomId = creator.createRoom(dave);
