@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { clickButton, saveScreenshot, waitUntil } from "../fixture.js";
 import {
   confirmAction,
@@ -201,4 +202,44 @@ test("a room that changed while the page was closed is cached again without bein
   page.link.setUp(false);
   await selectRoom(page, "Ward");
   assert.deepEqual(await readTexts(page), ["ward plan", "new order"]);
+});
+
+test("rooms whose gaps recur do not keep another room from being cached again", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const page = await pages.logInUser(reader);
+  const roomIds = [];
+  for (const name of ["Ward", "Depot"]) {
+    roomIds.push(await writer.createRoom(name, reader));
+    await writer.sendText(roomIds.at(-1), `${name} plan`);
+    await selectRoom(page, name);
+    await findMessage(page, `${name} plan`).waitFor();
+    await clickButton(page, "All rooms");
+  }
+  // The page's next request shows that it has applied a response.
+  const queuedResponses = [];
+  const injectSync = (join) => new Promise((resolve) => queuedResponses.push({ join, resolve }));
+  let lastResponse;
+  await page.route(/\/sync\?.*since=/, async (route) => {
+    lastResponse?.resolve();
+    lastResponse = queuedResponses.shift();
+    if (!lastResponse) await sleep(50);
+    const since = new URL(route.request().url()).searchParams.get("since");
+    await route.fulfill({ json: { next_batch: since, rooms: { join: lastResponse?.join } } });
+  });
+  const injectGaps = async () => {
+    await injectSync(Object.fromEntries(roomIds.map((id) => [id, { timeline: { events: [], limited: true } }])));
+    await injectSync({});
+  };
+  const reloadedIds = [];
+  await page.route("**/messages?*", async (route) => {
+    await injectGaps();
+    reloadedIds.push(roomIds.find((id) => decodeURIComponent(route.request().url()).includes(id)));
+    await route.continue();
+  });
+
+  await injectGaps();
+
+  await waitUntil("two reloads have ended", () => reloadedIds.length >= 2);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.deepEqual(new Set(reloadedIds.slice(0, 2)), new Set(roomIds));
 });

@@ -48,6 +48,7 @@ class Store {
   /** The message of the open room to which the user has jumped from a search result or a quotation. */
   markedEventId = "";
   #selectedRoomId = location.hash.slice(1);
+  #lastReloadedRoomId = "";
 
   startUpdates() {
     addEventListener("hashchange", () => {
@@ -206,17 +207,21 @@ class Store {
     }
   }
 
-  /** Loads the discarded and the unchecked texts again, one list at a time. */
+  /** Loads the discarded and the unchecked texts again, one list at a time. Rooms take turns, because gaps can recur. */
   #startCacheRequest() {
     const rooms = [...this.rooms.values()].filter((room) => !room.isFromCache && room.section !== "invite");
     /** @param {Room} room */
     const isLoading = ({ timeline, late }) => timeline.loadTask.isRunning || late.listTask.isRunning;
     if (rooms.some(isLoading)) return;
-    for (const room of rooms) {
+    const startIndex = rooms.findIndex((room) => room.id === this.#lastReloadedRoomId) + 1;
+    for (const room of [...rooms.slice(startIndex), ...rooms.slice(0, startIndex)]) {
       const { timeline, late } = room;
       if (timeline.needsReload() && timeline.loadTask.error?.isTemporary() !== false) timeline.startReload();
       else if (late.needsReload() && room.section === "join") late.startListRequest(false);
-      if (isLoading(room)) return;
+      if (isLoading(room)) {
+        this.#lastReloadedRoomId = room.id;
+        return;
+      }
     }
   }
 

@@ -7,7 +7,6 @@ import java.net.URLEncoder;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a running client gets after a restart or a rejoin. */

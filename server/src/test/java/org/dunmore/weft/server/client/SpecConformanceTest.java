@@ -7,7 +7,6 @@ import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Behavior that the announced versions of the Matrix client API specify. */
 class SpecConformanceTest {
@@ -70,7 +69,9 @@ class SpecConformanceTest {
         Reply reply = bo.get("/sync?since=" + token);
         assertThat(reply.assertOk().at("/rooms/leave").propertyNames()).containsExactly(roomId);
         amal.sendText(roomId, "later").assertOk();
-        assertThat(bo.get("/sync?since=" + reply.getString("next_batch")).assertOk().at("/rooms/leave"))
+        assertThat(bo.get("/sync?since=" + reply.getString("next_batch"))
+                        .assertOk()
+                        .at("/rooms/leave"))
                 .isEmpty();
     }
 

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.appservice;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.ToIntFunction;
@@ -20,8 +22,6 @@ import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.sync.TimelineApi;
 import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.feed.FeedCursors;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,7 +225,10 @@ final class RoomTransactions {
                 transaction.addIdInput(event.getId());
                 if (tipPositions.stream().noneMatch(tipPosition -> view.isInPast(event, tipPosition))) {
                     addEvent(event);
-                    if (selector.mayLackAliases() && event.isAccepted() && !event.isMerge() && !filter.test(event, event.getLocalBody())) {
+                    if (selector.mayLackAliases()
+                            && event.isAccepted()
+                            && !event.isMerge()
+                            && !filter.test(event, event.getLocalBody())) {
                         rejectedPositions.add(position);
                     }
                 } else {
@@ -246,10 +249,11 @@ final class RoomTransactions {
         Transaction replayEvents() {
             // The service would discard a transaction with the ID of the first pass.
             transaction.addIdInput(REPLAY_ID_INPUT);
-            int endPosition = replayCursors.readEntries(room, replayEndPositions.getPosition(room), transaction, position -> {
-                transaction.addIdInput(room.getEvent(position).getId());
-                addEvent(room.getEvent(position));
-            });
+            int endPosition =
+                    replayCursors.readEntries(room, replayEndPositions.getPosition(room), transaction, position -> {
+                        transaction.addIdInput(room.getEvent(position).getId());
+                        addEvent(room.getEvent(position));
+                    });
             return transaction.setAcknowledgement(() -> {
                 if (!room.isDeleted()) {
                     replayCursors.setPosition(room, endPosition);

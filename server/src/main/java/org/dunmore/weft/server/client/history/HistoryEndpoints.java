@@ -163,7 +163,8 @@ public final class HistoryEndpoints {
 
     private static Response renderEvent(Request request, RoomReader reader) {
         JsonOutput output = new JsonOutput(512);
-        reader.writeRequestedEvent(Aggregations.bundleAggregations(reader, readRequestedEvent(request, reader)), output);
+        reader.writeRequestedEvent(
+                Aggregations.bundleAggregations(reader, readRequestedEvent(request, reader)), output);
         return Response.fromJson(output.getBytes().toByteArray());
     }
 

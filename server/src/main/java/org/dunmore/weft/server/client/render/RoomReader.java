@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.render;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -16,7 +17,6 @@ import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.client.levels.MergedLevels;
-import org.dunmore.weft.core.auth.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** One device's view of one room. Its {@code access} is valid within one task of the event loop. */

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -23,7 +24,6 @@ import org.dunmore.weft.server.client.render.RenderedEvent;
 import org.dunmore.weft.server.client.render.RoomReader;
 import org.dunmore.weft.server.client.render.UserDataSource;
 import org.dunmore.weft.server.client.unread.UnreadCount;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link RoomDelta} of one joined or left room, and the cursor that follows it. */
@@ -139,11 +139,11 @@ final class RoomUpdate {
                 room, reader.viewer().userId(), since.position(), Math.min(heldEndPosition, endPosition));
         Predicate<RenderedEvent> mayBeHeld = event -> event.position() < since.position()
                 || isHeldRemoval(event)
-                || (departurePosition >= 0 && reader.view().isInPast(room.getEvent(event.position()), departurePosition));
+                || (departurePosition >= 0
+                        && reader.view().isInPast(room.getEvent(event.position()), departurePosition));
         // matrix-js-sdk ignores "limited" if it knows one of the events, and would never request the skipped ones.
         timeline.addAll(scan.getEvents().stream()
-                .takeWhile(event ->
-                        options.resendsRoom() || !mayBeHeld.test(event))
+                .takeWhile(event -> options.resendsRoom() || !mayBeHeld.test(event))
                 .toList()
                 .reversed());
         timeline.subList(0, precedesReplay ? timeline.size() : state.countMisleadingEvents(timeline, endPosition))
