@@ -1,9 +1,7 @@
 package org.dunmore.weft.core.register;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -29,8 +27,7 @@ public final class RegisterGraph {
     /** Whether the section "Corrections" of docs/spec/registers.md applies. */
     final boolean hasCorrections;
 
-    /** The results of {@link RegisterLevels#toPowerLevels} that were used last. */
-    final SequencedMap<RegisterLevels, PowerLevels> levelTables = new LinkedHashMap<>();
+    final PowerLevelsCache levelTables;
 
     private final List<IndexArray> arrays = new ArrayList<>();
     private final IntFunction<EventId> idSource;
@@ -45,9 +42,11 @@ public final class RegisterGraph {
     public RegisterGraph(
             RoomVersion version,
             PageCache pages,
+            PowerLevelsCache levelTables,
             IntFunction<EventId> idSource,
             Supplier<PowerLevels> rootLevelsSource) {
         hasCorrections = version != RoomVersion.WEFT_2;
+        this.levelTables = levelTables;
         this.idSource = idSource;
         this.rootLevelsSource = rootLevelsSource;
         Supplier<IndexArray> arrayFactory = () -> {

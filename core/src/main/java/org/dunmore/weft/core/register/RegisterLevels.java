@@ -26,8 +26,6 @@ public final class RegisterLevels implements Levels {
     /** An entry weighs this, plus the bytes of its name. */
     private static final int ENTRY_WEIGHT = 16;
 
-    private static final int MAX_CACHED_TABLES = 4;
-
     /** By subject. */
     final PersistentIntArray winners;
 
@@ -132,17 +130,15 @@ public final class RegisterLevels implements Levels {
 
     /** Returns these levels as one table, in time proportional to their number unless it is cached. */
     public PowerLevels toPowerLevels() {
-        PowerLevels levels = graph.levelTables.get(this);
-        if (levels == null) {
+        return graph.levelTables.getTable(this, () -> {
             List<LevelDelta.Entry> entries = new ArrayList<>();
             visitListedEntries((entry, _) -> entries.add(entry));
-            levels = LevelDelta.createLevels(graph.getRootLevels(), entries);
-        }
-        graph.levelTables.putLast(this, levels);
-        if (graph.levelTables.size() > MAX_CACHED_TABLES) {
-            graph.levelTables.pollFirstEntry();
-        }
-        return levels;
+            return LevelDelta.createLevels(graph.getRootLevels(), entries);
+        });
+    }
+
+    long getWeight() {
+        return weight;
     }
 
     @Override

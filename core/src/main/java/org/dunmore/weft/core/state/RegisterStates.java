@@ -12,7 +12,6 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateKey;
-import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.register.FrontierQueries;
@@ -89,7 +88,7 @@ final class RegisterStates implements FrontierStates {
             KeyValueStore store,
             int roomNumber,
             RoomVersion version,
-            PageCache pages,
+            StateCaches caches,
             AuthGraph events,
             FrontierTable table,
             FrontierMerger merger,
@@ -100,7 +99,7 @@ final class RegisterStates implements FrontierStates {
         this.table = table;
         this.merger = merger;
         this.work = work;
-        graph = new RegisterGraph(version, pages, events::getId, () -> events.getPowerLevels(AuthGraph.NONE));
+        graph = new RegisterGraph(version, caches.pages, caches.registerLevels, events::getId, () -> events.getPowerLevels(AuthGraph.NONE));
         store.scanPrefix(Table.REGISTER_OPERATIONS.createKey(roomNumber), (_, block) -> {
             graph.readBlock(block);
             return true;

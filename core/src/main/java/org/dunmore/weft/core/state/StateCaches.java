@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.state;
 
+import org.dunmore.weft.core.register.RegisterLevels;
+import org.dunmore.weft.core.register.PowerLevelsCache;
 import org.dunmore.weft.core.auth.LevelTable;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.auth.StateKeyTable;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The caches that the state graphs of one store share. Each room number must have only one graph. */
 public final class StateCaches {
     private static final int MAX_LEVEL_BYTES = 4 << 20;
+    private static final int MIN_REGISTER_LEVEL_BYTES = 4 * RegisterLevels.MAX_WEIGHT;
     private static final int LEVEL_ENTRY_OVERHEAD_BYTES = 64;
     private static final int EVENT_OVERHEAD_BYTES = 192;
 
@@ -26,6 +29,8 @@ public final class StateCaches {
     final SizedCache<LevelTable> levelTables =
             new SizedCache<>(MAX_LEVEL_BYTES, table -> LEVEL_ENTRY_OVERHEAD_BYTES + table.getBytes().length);
 
+    final PowerLevelsCache registerLevels;
+
     /** Null unless the host has set it. Replays then run whole, when their state is first read. */
     Coroutine.@Nullable Factory coroutines;
 
@@ -35,6 +40,7 @@ public final class StateCaches {
     /** The decoded events take at most twice the heap of {@code pages}, and the decoded keys half. */
     public StateCaches(PageCache pages) {
         this.pages = pages;
+        registerLevels = new PowerLevelsCache(Math.max(MIN_REGISTER_LEVEL_BYTES, pages.getMaxBytes() / 4));
         events = new SizedCache<>(2 * pages.getMaxBytes(), StateCaches::estimateBytes);
         replays = new SizedCache<>(getMaxReplayBytes(), SizedReplayCache::byteCount);
         keys = new SizedCache<>(pages.getMaxBytes() / 2, StateKeyTable::estimateBytes);

@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.state.RoomState;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +56,23 @@ class StateMemoryTest {
                                 EventTypes.POWER_LEVELS,
                                 "",
                                 "{\"" + propertyName + "\":{" + joinNames(number, ":1") + "}}"));
+    }
+
+    @Test
+    void readPowerLevelsOfManyRoomsTakeBoundedHeap() {
+        RoomRegistry rooms = fixture.getServer(0).getNode().getRooms();
+        List<RoomState> states = new ArrayList<>();
+        for (int index = 0; index < 80; index++) {
+            Room room = fixture.getServer(0).getRoom(fixture.simulation().awaitResult(fixture.getUser(0).createRoom("invite")));
+            String content = "{\"users\":{" + joinNames(index, ":1") + "}}";
+            rooms.authorEvent(room, fixture.getUser(0).createBody(EventTypes.POWER_LEVELS, "", content));
+            states.add(room.getCurrentState());
+        }
+        long startBytes = RetainedSize.measureBytes(fixture.getServer(0));
+
+        states.forEach(RoomState::getPowerLevels);
+
+        assertThat(RetainedSize.measureBytes(fixture.getServer(0)) - startBytes).isLessThan(MAX_GROWTH_BYTES);
     }
 
     @Test
