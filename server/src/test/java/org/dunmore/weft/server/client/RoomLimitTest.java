@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +9,7 @@ import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.room.RoomLimit;
 import org.junit.jupiter.api.Test;
 
-/** The heap fits eight rooms, so a user's share is four. */
+/** The heap fits eight rooms, so the first user's share is four. */
 class RoomLimitTest {
     private final ApiFixture server = new ApiFixture("a.test");
     private final User amal = server.registerUser("amal");
@@ -26,14 +28,26 @@ class RoomLimitTest {
     }
 
     @Test
-    void fullServerRefusesAUserWithoutRooms() {
-        for (int count = 0; count < 4; count++) {
-            createRoom(amal, "{}");
-            createRoom(bo, "{}");
+    void forgottenRoomsOfTwoUsersDoNotBlockAThirdUser() {
+        for (User creator : List.of(amal, bo)) {
+            assertThatThrownBy(() -> IntStream.range(0, 8).forEach(_ -> {
+                        String path = "/rooms/" + createRoom(creator, "{}");
+                        creator.post(path + "/leave", "{}").assertOk();
+                        creator.post(path + "/forget", "{}").assertOk();
+                    }))
+                    .hasMessageContaining(creator.id + " has joined");
         }
 
-        User third = server.registerUser("third");
-        assertThatThrownBy(() -> createRoom(third, "{}")).hasMessageContaining("holds 8 rooms, and the limit is 8");
+        assertThatCode(() -> createRoom(server.registerUser("third"), "{}")).doesNotThrowAnyException();
+    }
+
+    @Test
+    void fullServerRefusesAUserWithoutRooms() {
+        for (int count = 0; count < 8; count++) {
+            createRoom(server.registerUser("user" + count), "{}");
+        }
+
+        assertThatThrownBy(() -> createRoom(amal, "{}")).hasMessageContaining("holds 8 rooms, and the limit is 8");
     }
 
     private String createRoom(User creator, String body) {

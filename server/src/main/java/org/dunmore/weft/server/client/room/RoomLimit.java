@@ -12,7 +12,10 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.http.MatrixException;
 
-/** Limits the rooms that local users add to this server, because each stored room stays in the heap. */
+/**
+ * Limits the rooms that local users add to this server, because each stored room stays in the heap. A user may add a room
+ * while having fewer rooms than still fit, so each user who reaches that share leaves at least as many to the others.
+ */
 public final class RoomLimit {
     /** An idle room takes about half of this. */
     public static final int HEAP_BYTES_PER_ROOM = 64 << 10;
@@ -21,36 +24,35 @@ public final class RoomLimit {
 
     private final RoomRegistry rooms;
     private final long maxRoomCount;
-    private final long maxUserRoomCount;
 
-    /** How many rooms each user may add before that user's rooms are counted again. */
-    private final Map<String, Long> remainingCountsByUser = new LruMap<>(MAX_CACHED_USERS);
+    /** Each user's rooms at the last count, plus the admissions since. A refusal always follows a new count. */
+    private final Map<String, Long> roomCountsByUser = new LruMap<>(MAX_CACHED_USERS);
 
     public RoomLimit(RoomRegistry rooms, long maxHeapBytes) {
         this.rooms = rooms;
         maxRoomCount = maxHeapBytes / HEAP_BYTES_PER_ROOM;
-        maxUserRoomCount = maxRoomCount / 2;
     }
 
     /** Throws a 403 unless {@code userId} may create or join a room that this server does not hold. */
     public void admitRoom(String userId) {
         List<Room> storedRooms = rooms.getRooms();
-        if (storedRooms.size() >= maxRoomCount) {
-            throw createLimitError("this server holds " + storedRooms.size() + " rooms", maxRoomCount);
+        long freeCount = maxRoomCount - storedRooms.size();
+        if (freeCount <= 0) {
+            throw createLimitError(
+                    "this server holds " + storedRooms.size() + " rooms, and the limit is " + maxRoomCount);
         }
-        if (storedRooms.size() < maxUserRoomCount) {
+        if (storedRooms.size() < freeCount) {
             return;
         }
-        long remainingCount = remainingCountsByUser.getOrDefault(userId, 0L);
-        if (remainingCount == 0) {
-            long roomCount =
-                    storedRooms.stream().filter(room -> hasJoined(room, userId)).count();
-            if (roomCount >= maxUserRoomCount) {
-                throw createLimitError(userId + " has joined " + roomCount + " stored rooms", maxUserRoomCount);
-            }
-            remainingCount = maxUserRoomCount - roomCount;
+        long roomCount = roomCountsByUser.getOrDefault(userId, freeCount);
+        if (roomCount >= freeCount) {
+            roomCount = storedRooms.stream().filter(room -> hasJoined(room, userId)).count();
         }
-        remainingCountsByUser.put(userId, remainingCount - 1);
+        if (roomCount >= freeCount) {
+            throw createLimitError(userId + " has joined " + roomCount + " stored rooms, and the limit is " + freeCount
+                    + ", the number of rooms that this server can still add");
+        }
+        roomCountsByUser.put(userId, roomCount + 1);
     }
 
     /** A room that the user has left counts until it is deleted. An invite or a ban alone, which others cause, does not. */
@@ -59,8 +61,8 @@ public final class RoomLimit {
         return member != null && (member.getMembership() == Membership.JOIN || findDeparture(member) != null);
     }
 
-    private static MatrixException createLimitError(String usage, long limit) {
-        return MatrixException.createForbiddenError(usage + ", and the limit is " + limit
-                + "; leave and forget unused rooms, or ask the operator to raise the heap limit (-Xmx)");
+    private static MatrixException createLimitError(String usage) {
+        return MatrixException.createForbiddenError(usage
+                + "; leave and forget unused rooms that other servers hold, or ask the operator to raise the heap limit (-Xmx)");
     }
 }
