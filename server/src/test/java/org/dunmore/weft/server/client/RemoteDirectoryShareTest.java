@@ -3,15 +3,11 @@ package org.dunmore.weft.server.client;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One user's requests for another server's room directory must not fail those of other users. */
 @Tag("slow")
 class RemoteDirectoryShareTest {
     @Test
-    @ExpectedToFail(
-            value = "all users share the window of one query type to one server",
-            withExceptions = AssertionError.class)
     void unansweredRequestsOfOneUserDoNotFailTheRequestOfAnother() {
         ApiFixture server = new ApiFixture("a.test");
         server.gateway.reachablePeers.put("b.test", new ApiFixture("b.test").gateway);

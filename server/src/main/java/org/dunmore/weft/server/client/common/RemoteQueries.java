@@ -51,10 +51,11 @@ public final class RemoteQueries {
     /**
      * Asks {@code serverName}, which may be this server.
      *
+     * @param requesterId the local user whose share of the queries to other servers is charged
      * @param resultParser validates the result, which is untrusted
      */
     public <T> CompletableFuture<T> sendQuery(
-            String serverName, String type, ObjectNode arguments, Function<JsonFields, T> resultParser) {
+            String requesterId, String serverName, String type, ObjectNode arguments, Function<JsonFields, T> resultParser) {
         if (!Identifiers.isServerName(serverName)) {
             throw MatrixException.createInvalidParameterError("the server name is malformed");
         }
@@ -63,7 +64,7 @@ public final class RemoteQueries {
             return CompletableFuture.completedFuture(
                     resultParser.apply(new JsonFields(runQuery(serverName, arguments))));
         }
-        return askPeer(serverName, type, JsonFields.serializeValue(arguments), MIN_REPEAT_MILLIS)
+        return askPeer(requesterId, serverName, type, JsonFields.serializeValue(arguments), MIN_REPEAT_MILLIS)
                 .thenApply(result -> {
                     if (result != null && result.has("errcode")) {
                         throw result.get("errcode").stringValue("").equals("M_UNKNOWN")
@@ -110,8 +111,8 @@ public final class RemoteQueries {
     }
 
     private CompletableFuture<@Nullable ObjectNode> askPeer(
-            String serverName, String type, byte[] request, long repeatMillis) {
-        return windows.sendQuery(serverName, type, request).thenCompose(response -> {
+            String requesterId, String serverName, String type, byte[] request, long repeatMillis) {
+        return windows.sendQuery(requesterId, serverName, type, request).thenCompose(response -> {
             ObjectNode result = Json.parseObject(response);
             if (result == null || !PENDING_CODE.equals(result.path("errcode").stringValue(""))) {
                 return CompletableFuture.completedFuture(result);
@@ -121,7 +122,7 @@ public final class RemoteQueries {
             }
             CompletableFuture<Void> timer = new CompletableFuture<>();
             var _ = context.eventLoop().schedule(() -> timer.complete(null), repeatMillis, TimeUnit.MILLISECONDS);
-            return timer.thenCompose(_ -> askPeer(serverName, type, request, 2 * repeatMillis));
+            return timer.thenCompose(_ -> askPeer(requesterId, serverName, type, request, 2 * repeatMillis));
         });
     }
 

@@ -131,12 +131,12 @@ final class KeyQueries {
     }
 
     /** A remote device whose server issues no key in time gets its replicated fallback key. */
-    CompletableFuture<Response> claimKeys(Request request) {
+    CompletableFuture<Response> claimKeys(Request request, Session session) {
         Map<DeviceAddress, String> algorithms = parseClaims(JsonFields.parseBody(request));
         ObjectNode response = JsonFields.createObject();
         List.of(ONE_TIME_KEYS, FAILURES).forEach(response::putObject);
         return remoteKeys
-                .claimKeys(algorithms)
+                .claimKeys(session.userId(), algorithms)
                 .thenCompose(claimedKeys -> runInSlices(algorithms, (device, algorithm) -> {
                     if (isLocal(device.userId())) {
                         addClaimedKey(response, device, oneTimeKeys.claimKey(device, algorithm, context.serverName()));

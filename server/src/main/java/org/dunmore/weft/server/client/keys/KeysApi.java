@@ -61,7 +61,7 @@ public final class KeysApi {
         routes.addWriteRoute(
                 "POST", "/keys/upload", new KeyUploadEndpoint(devices, localKeys, oneTimeKeys)::uploadKeys);
         routes.addAsyncRoute("POST", "/keys/query", queries::queryKeys);
-        routes.addAsyncWriteRoute("POST", "/keys/claim", (request, _) -> queries.claimKeys(request));
+        routes.addAsyncWriteRoute("POST", "/keys/claim", queries::claimKeys);
         routes.addRoute("GET", "/keys/changes", sync::getChanges);
         routes.addAsyncWriteRoute("POST", "/keys/device_signing/upload", crossSigning::uploadKeys);
         routes.addWriteRoute(

@@ -123,7 +123,7 @@ final class RemoteKeys {
     }
 
     /** Completes with the keys that reachable servers have issued within the timeout for the remote devices in {@code algorithms}. */
-    CompletableFuture<Map<DeviceAddress, ObjectNode>> claimKeys(Map<DeviceAddress, String> algorithms) {
+    CompletableFuture<Map<DeviceAddress, ObjectNode>> claimKeys(String requesterId, Map<DeviceAddress, String> algorithms) {
         Map<DeviceAddress, ObjectNode> claimedKeys = new HashMap<>();
         List<CompletableFuture<?>> claims = new ArrayList<>();
         Map<String, ObjectNode> requestsByServer = new HashMap<>();
@@ -137,11 +137,11 @@ final class RemoteKeys {
                 request.withObjectProperty(device.userId()).put(device.deviceId(), algorithm);
                 if (JsonFields.serializeValue(request).length > MAX_CLAIM_QUERY_BYTES) {
                     requestsByServer.remove(serverName);
-                    claims.add(sendClaim(serverName, request, claimedKeys));
+                    claims.add(sendClaim(requesterId, serverName, request, claimedKeys));
                 }
             }
         });
-        requestsByServer.forEach((serverName, request) -> claims.add(sendClaim(serverName, request, claimedKeys)));
+        requestsByServer.forEach((serverName, request) -> claims.add(sendClaim(requesterId, serverName, request, claimedKeys)));
         CompletableFuture<Map<DeviceAddress, ObjectNode>> result = new CompletableFuture<>();
         var _ = CompletableFuture.allOf(claims.toArray(CompletableFuture[]::new))
                 .whenCompleteAsync((_, _) -> result.complete(claimedKeys), context.eventLoop());
@@ -173,10 +173,10 @@ final class RemoteKeys {
     }
 
     private CompletableFuture<?> sendClaim(
-            String serverName, ObjectNode request, Map<DeviceAddress, ObjectNode> claimedKeys) {
+            String requesterId, String serverName, ObjectNode request, Map<DeviceAddress, ObjectNode> claimedKeys) {
         return queries.limitWaitInSplit(
                 serverName,
-                queries.sendQuery(
+                queries.sendQuery(requesterId,
                         serverName,
                         CLAIM_QUERY,
                         JsonFields.createObject().set(KeyQueries.ONE_TIME_KEYS, request),

@@ -71,7 +71,7 @@ public final class Aliases {
     }
 
     public void addRoutes(SessionRouter routes) {
-        Router.AsyncHandler remoteHandler = routes.wrapHandler((request, _) -> getAlias(request));
+        Router.AsyncHandler remoteHandler = routes.wrapHandler((request, session) -> getAlias(request, session.userId()));
         routes.getRouter().addAsyncRoute("GET", SessionRouter.PREFIX + "/directory/room/{alias}", request -> {
             String alias = requireAlias(request.getPathParameter("alias"));
             if (!isLocal(alias)) {
@@ -80,7 +80,7 @@ public final class Aliases {
             // A service may look an alias up while it answers the query for that alias.
             return routes.isFromService(request)
                     ? CompletableFuture.completedFuture(Response.fromJson(resolveLocalAlias(alias)))
-                    : getAlias(request);
+                    : getAlias(request, context.serverName());
         });
         routes.addWriteRoute("PUT", "/directory/room/{alias}", this::createAlias);
         routes.addAsyncWriteRoute("DELETE", "/directory/room/{alias}", this::deleteAlias);
@@ -92,21 +92,21 @@ public final class Aliases {
     }
 
     /** Asks the server of {@code alias}. While that is unreachable, an alias that it has confirmed is resolved here. */
-    CompletableFuture<ResolvedAlias> resolveAlias(String alias) {
+    CompletableFuture<ResolvedAlias> resolveAlias(String alias, String requesterId) {
         return isLocal(requireAlias(alias))
-                ? awaitCreation(alias).thenCompose(_ -> queryAlias(alias))
+                ? awaitCreation(alias).thenCompose(_ -> queryAlias(alias, requesterId))
                 : knownAliases
                         .listClaimingRooms(alias)
                         .thenCompose(claimingRooms -> claimingRooms.isEmpty()
-                                ? queryAlias(alias)
-                                : resolveClaimedAlias(alias, claimingRooms));
+                                ? queryAlias(alias, requesterId)
+                                : resolveClaimedAlias(alias, requesterId, claimingRooms));
     }
 
-    private CompletableFuture<ResolvedAlias> resolveClaimedAlias(String alias, List<Room> claimingRooms) {
+    private CompletableFuture<ResolvedAlias> resolveClaimedAlias(String alias, String requesterId, List<Room> claimingRooms) {
         Optional<CompletableFuture<ResolvedAlias>> fallback = knownAliases
                 .findConfirmedRoom(alias, claimingRooms)
                 .map(room -> CompletableFuture.completedFuture(describeRoom(room)));
-        CompletableFuture<ResolvedAlias> result = queryAlias(alias)
+        CompletableFuture<ResolvedAlias> result = queryAlias(alias, requesterId)
                 .thenApply(resolved -> {
                     knownAliases.recordAnswer(alias, resolved.roomId());
                     return resolved;
@@ -130,8 +130,8 @@ public final class Aliases {
         }
     }
 
-    private CompletableFuture<ResolvedAlias> queryAlias(String alias) {
-        return queries.sendQuery(
+    private CompletableFuture<ResolvedAlias> queryAlias(String alias, String requesterId) {
+        return queries.sendQuery(requesterId,
                 Identifiers.getServerName(requireAlias(alias)),
                 QUERY_TYPE,
                 JsonFields.createObject().put("alias", alias),
@@ -180,7 +180,7 @@ public final class Aliases {
                         .filter(alias -> !isLocal(requireAlias(alias))
                                 && !queries.isUnreachable(Identifiers.getServerName(alias)))
                         .limit(MAX_ALIASES_PER_ROOM)
-                        .map(alias -> queryAlias(alias).handle((resolved, failure) -> {
+                        .map(alias -> queryAlias(alias, userId).handle((resolved, failure) -> {
                             if (failure == null ? !resolved.roomId().equals(room.getId()) : isNotFound(failure)) {
                                 throw createBadAliasError(alias);
                             }
@@ -230,8 +230,8 @@ public final class Aliases {
         return levels.getUserLevel(userId) >= levels.getRequiredLevel(CANONICAL_ALIAS_TYPE, true);
     }
 
-    private CompletableFuture<Response> getAlias(Request request) {
-        return resolveAlias(request.getPathParameter("alias"))
+    private CompletableFuture<Response> getAlias(Request request, String requesterId) {
+        return resolveAlias(request.getPathParameter("alias"), requesterId)
                 .thenApply(resolved -> Response.fromJson(resolved.toJson()));
     }
 

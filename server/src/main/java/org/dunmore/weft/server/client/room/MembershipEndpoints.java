@@ -118,7 +118,7 @@ public final class MembershipEndpoints {
     /** Joins a local user to the room with the alias or ID {@code target}, under the room's rules, unless they are joined. */
     public CompletableFuture<Void> joinForOperator(String userId, String target, boolean allowsRejoin) {
         CompletableFuture<Room> history = target.startsWith("#")
-                ? aliases.resolveAlias(target)
+                ? aliases.resolveAlias(target, userId)
                         .thenCompose(resolved -> memberships.prepareJoin(resolved.roomId(), userId, resolved.servers()))
                 : memberships.prepareJoin(parseRoomId(target), userId, List.of());
         return history.thenAccept(room -> {
@@ -142,7 +142,7 @@ public final class MembershipEndpoints {
         return target.startsWith("#")
                 ? memberships
                         .pendingJoins
-                        .failIfLeft(session.userId(), aliases.resolveAlias(target), Aliases.ResolvedAlias::roomId)
+                        .failIfLeft(session.userId(), aliases.resolveAlias(target, session.userId()), Aliases.ResolvedAlias::roomId)
                         .thenCompose(resolved -> joinRoom(request, session, resolved.roomId(), resolved.servers())
                                 .thenApply(response -> {
                                     aliases.recordJoin(target, resolved.roomId());

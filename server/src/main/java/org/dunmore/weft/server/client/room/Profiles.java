@@ -102,8 +102,8 @@ public final class Profiles {
         routes.addAsyncRoute(
                 "GET",
                 "/profile/{userId}",
-                (request, _) -> fetchProfile(request).thenApply(Response::fromJson));
-        routes.addAsyncRoute("GET", "/profile/{userId}/{field}", (request, _) -> fetchField(request));
+                (request, session) -> fetchProfile(request, session).thenApply(Response::fromJson));
+        routes.addAsyncRoute("GET", "/profile/{userId}/{field}", this::fetchField);
         routes.addAsyncWriteRoute(
                 "PUT",
                 "/profile/{userId}/{field}",
@@ -133,9 +133,9 @@ public final class Profiles {
         }
     }
 
-    private CompletableFuture<Response> fetchField(Request request) {
+    private CompletableFuture<Response> fetchField(Request request, Session session) {
         String field = request.getPathParameter("field");
-        return fetchProfile(request).thenApply(profile -> {
+        return fetchProfile(request, session).thenApply(profile -> {
             if (!profile.has(field)) {
                 if (FIELDS.contains(field) && accounts.hasUser(request.getPathParameter("userId"))) {
                     profiles.requireAllRows();
@@ -146,13 +146,13 @@ public final class Profiles {
         });
     }
 
-    private CompletableFuture<ObjectNode> fetchProfile(Request request) {
+    private CompletableFuture<ObjectNode> fetchProfile(Request request, Session session) {
         String userId = JsonFields.requireUserId("userId", request.getPathParameter("userId"));
         String serverName = Identifiers.getServerName(userId);
         // Element offers a typed user ID for an invite only after this request has ended.
         return queries.limitWaitInSplit(
                 serverName,
-                queries.sendQuery(
+                queries.sendQuery(session.userId(),
                         serverName,
                         QUERY_TYPE,
                         JsonFields.createObject().put("user_id", userId),

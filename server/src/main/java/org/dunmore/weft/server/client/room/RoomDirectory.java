@@ -63,12 +63,12 @@ public final class RoomDirectory {
         routes.addAsyncRoute(
                 "GET",
                 "/publicRooms",
-                (request, _) -> listRooms(
-                        request,
+                (request, session) -> listRooms(
+                        request, session.userId(),
                         request.getQueryInteger("limit", MAX_PAGE_SIZE, MAX_PAGE_SIZE),
                         request.findQueryParameter("since"),
                         JsonFields.createObject()));
-        routes.addAsyncRoute("POST", "/publicRooms", (request, _) -> {
+        routes.addAsyncRoute("POST", "/publicRooms", (request, session) -> {
             JsonFields body = JsonFields.parseBody(request);
             JsonFields filter = body.getObjectOrEmpty("filter");
             if (body.getBoolean("include_all_networks", false) && body.findString("third_party_instance_id") != null) {
@@ -79,7 +79,7 @@ public final class RoomDirectory {
                     .put("search_term", filter.findString("generic_search_term", PublishedRooms.MAX_TEXT_LENGTH))
                     .put("third_party", body.findString("third_party_instance_id") != null);
             parseRoomTypes(filter).forEach(query.putArray("room_types")::add);
-            return listRooms(request, body.getCount("limit", MAX_PAGE_SIZE), body.findString("since"), query);
+            return listRooms(request, session.userId(), body.getCount("limit", MAX_PAGE_SIZE), body.findString("since"), query);
         });
     }
 
@@ -121,7 +121,7 @@ public final class RoomDirectory {
     }
 
     private CompletableFuture<Response> listRooms(
-            Request request, int limit, @Nullable String since, ObjectNode query) {
+            Request request, String requesterId, int limit, @Nullable String since, ObjectNode query) {
         if (since != null && !since.matches("[0-9]{0,9}")) {
             throw MatrixException.createInvalidParameterError(
                     "since must be a next_batch or prev_batch of this directory");
@@ -136,7 +136,7 @@ public final class RoomDirectory {
                 ? publishedRooms
                         .refreshListings(request.getExecutor())
                         .thenApply(_ -> renderer.apply(new JsonFields(listLocalRooms(new JsonFields(query), false))))
-                : queries.sendQuery(serverName, QUERY_TYPE, query, renderer);
+                : queries.sendQuery(requesterId, serverName, QUERY_TYPE, query, renderer);
     }
 
     /** Returns what the directory shows or would show of {@code room}. */

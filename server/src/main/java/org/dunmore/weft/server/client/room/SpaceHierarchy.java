@@ -106,7 +106,7 @@ public final class SpaceHierarchy {
                             .skip(index)
                             .limit(SpaceRooms.MAX_QUERY_ROOMS)
                             .toList();
-                    reads.add(rooms.fetchRooms(new SpaceRooms.Query(server, batch))
+                    reads.add(rooms.fetchRooms(new SpaceRooms.Query(server, batch), userId)
                             .thenAccept(answer -> answer.forEach(this::addRoom)));
                 }
             });

@@ -144,11 +144,11 @@ public final class SpaceRooms {
     }
 
     /** Completes with the open rooms that the server knows, or with none if it does not answer. */
-    CompletableFuture<List<ObjectNode>> fetchRooms(Query query) {
+    CompletableFuture<List<ObjectNode>> fetchRooms(Query query, String requesterId) {
         return answers.get(query, (_, _) -> {
             ObjectNode arguments = JsonFields.createObject();
             query.roomIds.stream().map(RoomId::toString).forEach(arguments.putArray("room_ids")::add);
-            return queries.sendQuery(
+            return queries.sendQuery(requesterId,
                             query.serverName,
                             QUERY_TYPE,
                             arguments,

@@ -52,8 +52,33 @@ class QueryWindowsTest {
         assertThat(sentQueries).hasSize(4);
     }
 
+    @Test
+    void usersTakeTurnsAndAFullWindowAdmitsOneMoreUser() {
+        sendQueries("directory", 30);
+        CompletableFuture<byte[]> second = windows.sendQuery("@bo:a.test", "b.test", "directory", new byte[0]);
+        CompletableFuture<byte[]> third = windows.sendQuery("@cy:a.test", "b.test", "directory", new byte[0]);
+        assertThat(sentQueries).hasSize(4 + 1);
+
+        sentQueries.getLast().complete(new byte[8000]);
+        sentQueries.getLast().complete(new byte[8000]);
+
+        assertThat(List.of(second, third)).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void keyClaimsOfOneUserAreLimitedAndDelayNoOtherUser() {
+        List<CompletableFuture<byte[]>> responses = sendQueries("claim_keys", 513);
+        assertThat(sentQueries).hasSize(16);
+        assertThat(responses).filteredOn(CompletableFuture::isDone).containsExactly(responses.getLast());
+
+        var _ = windows.sendQuery("@bo:a.test", "b.test", "claim_keys", new byte[0]);
+        assertThat(sentQueries).hasSize(16 + 1);
+        sentQueries.getFirst().complete(new byte[0]);
+        assertThat(sendQueries("profile", 1)).noneMatch(CompletableFuture::isDone);
+    }
+
     private List<CompletableFuture<byte[]>> sendQueries(String type, int count) {
-        return Stream.generate(() -> windows.sendQuery("b.test", type, new byte[0]))
+        return Stream.generate(() -> windows.sendQuery("@amal:a.test", "b.test", type, new byte[0]))
                 .limit(count)
                 .toList();
     }

@@ -6,7 +6,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The peer answers each query after one round trip, and the link has no rate limit. */
@@ -27,9 +27,8 @@ class SatelliteQueryTest {
     @Test
     void concurrentKeyClaimsOfManyUsersSucceed() {
         channel.freezeTime();
-        List<CompletableFuture<byte[]>> responses = Stream.generate(
-                        () -> windows.sendQuery("b.test", "claim_keys", new byte[0]))
-                .limit(36)
+        List<CompletableFuture<byte[]>> responses = IntStream.range(0, 36)
+                .mapToObj(index -> windows.sendQuery("@u" + index + ":a.test", "b.test", "claim_keys", new byte[0]))
                 .toList();
 
         for (int count = 0; count < 36; count++) {
