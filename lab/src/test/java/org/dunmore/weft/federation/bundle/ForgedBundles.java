@@ -1,5 +1,11 @@
 package org.dunmore.weft.federation.bundle;
 
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerIdentity;
@@ -10,20 +16,38 @@ import org.dunmore.weft.core.event.RoomId;
 public final class ForgedBundles {
     private ForgedBundles() {}
 
+    /** Returns the names of the record types that {@link BundleRecord} declares, with their numbers. */
+    public static SortedMap<String, Integer> listRecordTypes() {
+        SortedMap<String, Integer> types = new TreeMap<>();
+        for (Field field : BundleRecord.class.getDeclaredFields()) {
+            try {
+                if (Modifier.isStatic(field.getModifiers()) && field.getType() == int.class) {
+                    types.put(field.getName(), field.getInt(null));
+                }
+            } catch (IllegalAccessException e) {
+                throw new LinkageError("cannot read " + field, e);
+            }
+        }
+        return types;
+    }
+
     /** Returns a bundle that lists {@code roomId}, and then has the encoded message {@code frame}. */
     public static byte[] encodeBundle(ServerIdentity writer, ServerKey recipient, RoomId roomId, byte[] frame) {
+        return encodeBundle(writer, recipient, List.of(roomId), List.of(Map.entry(BundleRecord.MESSAGE, frame)));
+    }
+
+    /** Returns a bundle that lists {@code roomIds}, and then has a record for each type and payload. */
+    public static byte[] encodeBundle(
+            ServerIdentity writer, ServerKey recipient, List<RoomId> roomIds, List<Map.Entry<Integer, byte[]>> payloads) {
+        List<BundleRecord> records = new ArrayList<>();
         BundleCipher cipher = BundleCipher.createForWriting(recipient);
+        records.add(BundleRecord.createWriterRecord(writer, cipher));
+        records.add(new BundleRecord(
+                BundleRecord.ROOM_LIST, new ByteWriter().writeList(roomIds, RoomId::write).toByteArray()));
+        payloads.forEach(entry -> records.add(new BundleRecord(entry.getKey(), entry.getValue())));
+        records.add(new BundleRecord(BundleRecord.END, new byte[0]));
         ByteWriter bundle = new ByteWriter().writeBytes(cipher.getHeader());
-        List.of(
-                        BundleRecord.createWriterRecord(writer, cipher),
-                        new BundleRecord(
-                                BundleRecord.ROOM_LIST,
-                                new ByteWriter()
-                                        .writeList(List.of(roomId), RoomId::write)
-                                        .toByteArray()),
-                        new BundleRecord(BundleRecord.MESSAGE, frame),
-                        new BundleRecord(BundleRecord.END, new byte[0]))
-                .forEach(record -> bundle.writeBytes(record.encryptWith(cipher)));
+        records.forEach(record -> bundle.writeBytes(record.encryptWith(cipher)));
         return bundle.toByteArray();
     }
 }

@@ -1,5 +1,14 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.federation.wire.Report;
+import org.dunmore.weft.federation.wire.MailboxMessage;
+import org.dunmore.weft.federation.bundle.ForgedBundles;
+import org.dunmore.weft.federation.mailbox.ForgedMail;
+import org.dunmore.weft.core.event.Identifiers;
+import java.lang.reflect.Modifier;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.reflect.InvocationTargetException;
@@ -29,9 +38,13 @@ import org.dunmore.weft.federation.wire.ReadReceipt;
 import org.dunmore.weft.federation.wire.Release;
 import org.jspecify.annotations.Nullable;
 
-/** Fills the record of any {@link Message} type, by reflection, with real IDs, extreme numbers and arbitrary bytes. */
-final class MessageGenerator {
+/**
+ * Fills the record of any {@link Message} type, by reflection, with real IDs, extreme numbers, arbitrary bytes and parts of
+ * real messages. It throws for a type that it cannot fill.
+ */
+public final class MessageGenerator {
     private static final int MAX_ATTEMPT_COUNT = 20_000;
+    private static final int MAX_SAMPLE_COUNT = 64;
     private static final int DESCRIPTOR_RECORD = 1;
 
     /** Its numbers are three times as long after a serialization. */
@@ -39,22 +52,94 @@ final class MessageGenerator {
             "{\"membership\":\"invite\",\"users\":[" + "1e6,".repeat(900) + "0]}";
 
     private final Random random;
-    private final Room room;
-    private final SimulatedUser sender;
-    private final SimulatedUser recipient;
+    private final Parties parties;
     private final ServerIdentity signer;
+    private final ForgedMail mail;
+    private final Map<Class<?>, List<Record>> samplesByType = new HashMap<>();
+
+    /** By the name of a component, such as {@code requestId}, its value in the last message that had one. */
+    private final Map<String, Object> lastIdsByName = new HashMap<>();
+
     private long lastVersion = 2 * ServerProcess.EPOCH_MILLIS;
 
-    MessageGenerator(Random random, Room room, SimulatedUser sender, SimulatedUser recipient) {
+    /** {@code signer} is the server of {@code senderId}, and {@code recipientKey} that of {@code recipientId}. */
+    public record Parties(
+            ServerIdentity signer,
+            String senderId,
+            ServerKey recipientKey,
+            String recipientId,
+            RoomId roomId,
+            List<EventId> eventIds,
+            byte[] deviceRecordBody) {}
+
+    public MessageGenerator(Random random, Parties parties) {
         this.random = random;
-        this.room = room;
-        this.sender = sender;
-        this.recipient = recipient;
-        signer = sender.server().getIdentity();
+        this.parties = parties;
+        signer = parties.signer;
+        mail = new ForgedMail(signer);
+    }
+
+    MessageGenerator(Random random, Room room, SimulatedUser sender, SimulatedUser recipient) {
+        this(random, new Parties(
+                sender.server().getIdentity(),
+                sender.id(),
+                recipient.server().getIdentity().certificate().key(),
+                recipient.id(),
+                room.getId(),
+                IntStream.range(0, room.getLength()).mapToObj(position -> room.getEvent(position).getId()).toList(),
+                new byte[0]));
+    }
+
+    /** Lets later frames reuse the parts of {@code value}, which is a real message or a part of one. */
+    public void addSample(@Nullable Object value) {
+        if (value instanceof List<?> list) {
+            list.forEach(this::addSample);
+        } else if (value instanceof Record record && Modifier.isPublic(record.getClass().getModifiers())) {
+            List<Record> samples = samplesByType.computeIfAbsent(record.getClass(), _ -> new ArrayList<>());
+            if (samples.size() < MAX_SAMPLE_COUNT) {
+                samples.add(record);
+            }
+            for (RecordComponent component : record.getClass().getRecordComponents()) {
+                if (component.getType() == int.class && component.getName().endsWith("Id")) {
+                    lastIdsByName.put(component.getName(), readComponent(record, component));
+                }
+                addSample(readComponent(record, component));
+            }
+        }
+    }
+
+    /** Returns an authentic bundle whose last record has the type {@code lastType}, after some of other types. */
+    public byte[] drawBundle(String lastType) {
+        List<String> types = new ArrayList<>(
+                drawList(() -> pickElement("MESSAGE", "MESSAGE", "PACK", "REMOVAL", "INVITED_ROOM", "RECOVERY_RESPONSE")));
+        types.add(lastType);
+        List<Map.Entry<Integer, byte[]>> payloads = new ArrayList<>();
+        types.forEach(type -> payloads.add(Map.entry(ForgedBundles.listRecordTypes().get(type), drawBundlePayload(type))));
+        // A pack requires the heads of a listed room.
+        Message.Heads heads = (Message.Heads) MessageCodec.decode(drawFrame(Message.Heads.class));
+        payloads.add(
+                random.nextInt(payloads.size()),
+                Map.entry(ForgedBundles.listRecordTypes().get("MESSAGE"), MessageCodec.encode(heads)));
+        return ForgedBundles.encodeBundle(signer, parties.recipientKey, List.of(heads.roomId()), payloads);
+    }
+
+    private byte[] drawBundlePayload(String type) {
+        return switch (type) {
+            case "WRITER", "END", "INVITED_ROOM" -> drawBytes();
+            case "ROOM_LIST" ->
+                new ByteWriter().writeList(drawList(() -> new RoomId(drawEventId())), RoomId::write).toByteArray();
+            case "MESSAGE" -> drawFrame(pickElement(listRecordTypes(Message.class).toArray(Class<?>[]::new)));
+            case "RECEIPTS" ->
+                new ByteWriter().writeBytes(drawEventId().toBytes()).writeByte(random.nextInt(5)).toByteArray();
+            case "PACK" -> ((Message.PackChunk) MessageCodec.decode(drawFrame(Message.PackChunk.class))).bytes();
+            case "RECOVERY_REQUEST", "RECOVERY_RESPONSE" -> new ByteWriter().writeLong(drawLong()).toByteArray();
+            case "REMOVAL" -> drawFrame(Message.Heads.class);
+            default -> throw new AssertionError("the bundle record " + type + " has no generator");
+        };
     }
 
     /** Returns the records that implement the sealed {@code type}. */
-    static List<Class<?>> listRecordTypes(Class<?> type) {
+    public static List<Class<?>> listRecordTypes(Class<?> type) {
         return type.isSealed()
                 ? Stream.of(type.getPermittedSubclasses())
                         .flatMap(subtype -> listRecordTypes(subtype).stream())
@@ -64,7 +149,7 @@ final class MessageGenerator {
     }
 
     /** Returns a frame that {@link MessageCodec#decode} accepts. */
-    byte[] drawFrame(Class<?> messageType) {
+    public byte[] drawFrame(Class<?> messageType) {
         RuntimeException failure = null;
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             try {
@@ -108,7 +193,7 @@ final class MessageGenerator {
                 Map.entry(byte[].class, this::drawBytes),
                 Map.entry(String.class, this::drawString),
                 Map.entry(EventId.class, this::drawEventId),
-                Map.entry(RoomId.class, () -> random.nextInt(5) == 0 ? new RoomId(drawEventId()) : room.getId()),
+                Map.entry(RoomId.class, () -> random.nextInt(5) == 0 ? new RoomId(drawEventId()) : parties.roomId),
                 Map.entry(ServerKey.class, () -> signer.certificate().key()),
                 Map.entry(MediaId.class, () -> MediaId.fromHash(drawEventId().toBytes())),
                 Map.entry(Release.class, () -> Release.CURRENT),
@@ -123,18 +208,89 @@ final class MessageGenerator {
     }
 
     private Object drawRecord(Class<?> type) {
+        Object signed = random.nextInt(4) == 0 ? null : drawSignedRecord(type);
+        if (signed != null) {
+            return signed;
+        }
         RecordComponent[] components = type.getRecordComponents();
+        Record sample = random.nextInt(4) == 0 ? null : pickSample(type);
         try {
             return type.getDeclaredConstructor(
                             Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new))
                     .newInstance(Stream.of(components)
-                            .map(component -> drawValue(component.getGenericType()))
+                            .map(component -> drawComponent(component, sample))
                             .toArray());
         } catch (InvocationTargetException e) {
             throw new IllegalArgumentException(e);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("cannot construct " + type, e);
         }
+    }
+
+    private @Nullable Object drawComponent(RecordComponent component, @Nullable Record sample) {
+        if (component.getType() == int.class && lastIdsByName.containsKey(component.getName()) && random.nextBoolean()) {
+            return lastIdsByName.get(component.getName());
+        }
+        if (sample == null || random.nextInt(4) == 0) {
+            return drawValue(component.getGenericType());
+        }
+        Object value = readComponent(sample, component);
+        return value instanceof byte[] bytes ? mutateBytes(bytes) : value;
+    }
+
+    /** Returns null unless {@code type} has content that is read only if its signature is valid. */
+    private @Nullable Object drawSignedRecord(Class<?> type) {
+        if (type == MailboxMessage.RecordList.class) {
+            return new MailboxMessage.RecordList(drawInteger(), random.nextInt(3), drawList(() -> mail.signRecord(
+                    pickElement(parties.senderId, "+" + parties.senderId, drawString()),
+                    ++lastVersion,
+                    mutateBytes(parties.deviceRecordBody))));
+        } else if (type == MailboxMessage.SignedBatch.class) {
+            byte[] messages = new ByteWriter()
+                    .writeString(parties.senderId)
+                    .writeString(drawString())
+                    .writeString(pickElement(parties.recipientId, drawString()))
+                    .writeString(pickElement("*", drawString()))
+                    .writeSizedBytes(mutateBytes("{\"body\":{}}".getBytes(UTF_8)))
+                    .toByteArray();
+            return new MailboxMessage.SignedBatch(mail.signBatch(
+                    createQueueId(parties.senderId, parties.recipientId),
+                    parties.recipientKey,
+                    mutateBytes(messages),
+                    drawPosition(), pickElement(0L, drawPosition()), drawPosition(), pickElement(0L, drawPosition()), drawInteger()));
+        } else if (type == MailboxMessage.SignedReceipt.class) {
+            return new MailboxMessage.SignedReceipt(
+                    mail.signReceipt(createQueueId(parties.recipientId, parties.senderId), drawPosition()));
+        } else if (pickSample(type) instanceof Report report) {
+            return Report.createSigned(
+                    pickElement(Report.Kind.values()), report.id(), report.version() + ++lastVersion, mutateBytes(report.body()), signer);
+        }
+        return null;
+    }
+
+    private static MailboxMessage.QueueId createQueueId(String senderId, String recipientId) {
+        return new MailboxMessage.QueueId(Identifiers.getServerName(senderId), Identifiers.getServerName(recipientId));
+    }
+
+    private @Nullable Record pickSample(Class<?> type) {
+        List<Record> samples = samplesByType.get(type);
+        return samples == null ? null : samples.get(random.nextInt(samples.size()));
+    }
+
+    private static @Nullable Object readComponent(Record record, RecordComponent component) {
+        try {
+            return component.getAccessor().invoke(record);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot read " + component, e);
+        }
+    }
+
+    private byte[] mutateBytes(byte[] bytes) {
+        return random.nextInt(3) == 0 ? bytes : Mutator.mutateBytes(bytes, random);
+    }
+
+    private long drawPosition() {
+        return drawLong() >>> random.nextInt(1, 4);
     }
 
     private int drawInteger() {
@@ -150,15 +306,15 @@ final class MessageGenerator {
                 "",
                 "@",
                 "\n",
-                sender.id(),
-                recipient.id(),
-                sender.server().getName(),
-                recipient.server().getName());
+                parties.senderId,
+                parties.recipientId,
+                Identifiers.getServerName(parties.senderId),
+                Identifiers.getServerName(parties.recipientId));
     }
 
     private EventId drawEventId() {
         return pickElement(
-                room.getEvent(random.nextInt(room.getLength())).getId(),
+                parties.eventIds.get(random.nextInt(parties.eventIds.size())),
                 new EventId(1, 2, 3, random.nextInt(3)),
                 EventId.ZERO);
     }
@@ -179,9 +335,9 @@ final class MessageGenerator {
 
     private EventBody drawBody() {
         return new EventBody(
-                random.nextInt(4) == 0 ? drawString() : sender.id(),
+                random.nextInt(4) == 0 ? drawString() : parties.senderId,
                 pickElement(EventTypes.MEMBER, EventTypes.MEMBER, EventTypes.CREATE, EventTypes.POWER_LEVELS),
-                random.nextInt(4) == 0 ? drawString() : recipient.id(),
+                random.nextInt(4) == 0 ? drawString() : parties.recipientId,
                 pickElement("[]", "{\"membership\":\"invite\"}", "{\"membership\":{}}", EXPANDING_CONTENT)
                         .getBytes(UTF_8));
     }
@@ -190,8 +346,8 @@ final class MessageGenerator {
     private ReadReceipt drawReceipt() {
         return ReadReceipt.signReceipt(
                 signer,
-                random.nextBoolean() ? room.getId() : new RoomId(EventId.ZERO),
-                sender.id(),
+                random.nextBoolean() ? parties.roomId : new RoomId(EventId.ZERO),
+                parties.senderId,
                 ++lastVersion,
                 List.of(new ReadReceipt.ReadRange(1, true, List.of(drawEventId()))));
     }
