@@ -5,4 +5,4 @@
 - **Cause.** The destination announced a data loss on the origin's word.
 - **Fix.** A batch from its connected origin makes only that origin repeat. An honest one has shown the signed receipt on connecting, which proves the loss.
 - **Test.** `UserShareTest.batchThatNamesAnInventedReceiptMakesNoOtherOriginRepeat`.
-- **Cost.** None. A forwarded batch is still believed, because its origin may be gone, so a hostile server that sends it through a forwarder can cause one repetition in each run.
+- **Cost.** None.

@@ -5,4 +5,4 @@
 - **Cause.** Other servers drop an origin's records beyond a rate, and the origin let one user spend all of it.
 - **Fix.** The origin publishes at half of that rate. When that is spent, each user has a reserve, and a user without one waits. Changes that wait are merged into one record.
 - **Test.** `UserShareTest.keyUploadsOfOneUserDelayOnlyThatUsersRecord`.
-- **Cost.** The keys of a user who floods reach other servers late. About 32 users who flood together can still exceed the rate.
+- **Cost.** The keys of a user who floods reach other servers late.

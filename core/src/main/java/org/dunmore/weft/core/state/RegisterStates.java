@@ -99,7 +99,12 @@ final class RegisterStates implements FrontierStates {
         this.table = table;
         this.merger = merger;
         this.work = work;
-        graph = new RegisterGraph(version, caches.pages, caches.registerLevels, events::getId, () -> events.getPowerLevels(AuthGraph.NONE));
+        graph = new RegisterGraph(
+                version,
+                caches.pages,
+                caches.registerLevels,
+                events::getId,
+                () -> events.getPowerLevels(AuthGraph.NONE));
         store.scanPrefix(Table.REGISTER_OPERATIONS.createKey(roomNumber), (_, block) -> {
             graph.readBlock(block);
             return true;

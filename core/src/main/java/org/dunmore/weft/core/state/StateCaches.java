@@ -1,12 +1,12 @@
 package org.dunmore.weft.core.state;
 
-import org.dunmore.weft.core.register.RegisterLevels;
-import org.dunmore.weft.core.register.PowerLevelsCache;
 import org.dunmore.weft.core.auth.LevelTable;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.collection.SizedCache;
+import org.dunmore.weft.core.register.PowerLevelsCache;
+import org.dunmore.weft.core.register.RegisterLevels;
 import org.jspecify.annotations.Nullable;
 
 /** The caches that the state graphs of one store share. Each room number must have only one graph. */

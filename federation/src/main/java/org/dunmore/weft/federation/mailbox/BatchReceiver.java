@@ -89,7 +89,7 @@ final class BatchReceiver {
                 // The claim makes no other origin repeat: an honest one has shown the signed receipt after its Hello.
                 return BatchOutcome.AFTER_LOSS;
             }
-            publisher.reportLostBatches();
+            publisher.reportClaimedLoss(queueId.origin());
         }
         return inbox.applyBatch(batch, signedBytes);
     }

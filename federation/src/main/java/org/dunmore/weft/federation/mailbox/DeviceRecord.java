@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A server's signed statement of one user's public keys. A higher version replaces a lower one.
  *
- * @param subject a user ID, with {@link #PATCH_PREFIX} in a patch; or a server name, in the empty record whose version that server raises after each data loss
+ * @param subject a user ID, with {@link #PATCH_PREFIX} in a patch; or a server name, in a {@link LossNotice}
  * @param version the generation of the signing key, followed by {@link #COUNTER_BITS} bits of a counter
  */
 record DeviceRecord(String subject, long version, byte[] signedBytes) {

@@ -55,6 +55,11 @@ final class OutboundQueue extends BatchQueue {
     private long reorderMillis = Scheduler.NEVER;
     private boolean needsReordering;
 
+    /** The version of the destination's {@link LossNotice} from which {@link #lossEpoch} was read. */
+    private long noticeVersion;
+
+    private long lossEpoch;
+
     /** The pending payloads of one sender. */
     record Usage(int byteCount, long lastPayloadId) {}
 
@@ -199,10 +204,20 @@ final class OutboundQueue extends BatchQueue {
     private byte[] computeEpoch() {
         ServerCertificate recipient = context.signatures().findCertificate(queueId.destination());
         return new ByteWriter()
-                .writeVarint(context.records().getVersion(DeviceRecord.computeId(queueId.destination())))
+                .writeVarint(getLossEpoch())
                 .writeVarint(recipient == null ? 0 : recipient.generation())
                 .writeVarint(context.node().identity().certificate().generation())
                 .toByteArray();
+    }
+
+    private long getLossEpoch() {
+        long version = context.records().getVersion(DeviceRecord.computeId(queueId.destination()));
+        if (version != noticeVersion) {
+            noticeVersion = version;
+            lossEpoch = LossNotice.fromRecord(context.records().findRecord(queueId.destination()))
+                    .getEpoch(queueId.origin());
+        }
+        return lossEpoch;
     }
 
     private boolean hasBatches(Series series, long maxPosition) {

@@ -2,10 +2,12 @@ package org.dunmore.weft.federation.mailbox;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.serverlog.SerialNumbers;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -29,6 +31,11 @@ final class RecordPublisher {
 
     /** The users with a change that waits for the {@link #budget}. */
     private final Set<String> throttledUsers = new LinkedHashSet<>();
+
+    /** The origins that have claimed a loss of their batches in this run, and those of them that no notice names yet. */
+    private final Set<String> claimingOrigins = new HashSet<>();
+
+    private final Set<String> unnotifiedOrigins = new LinkedHashSet<>();
 
     private boolean hasPublishedLoss;
     private boolean hasLostBatches;
@@ -59,12 +66,22 @@ final class RecordPublisher {
             changedUsers.add(record.getOwner());
         } else {
             hasPublishedLoss = false;
+            // It may have replaced the notice of this run, which clears this set after storing its own record.
+            unnotifiedOrigins.addAll(claimingOrigins);
         }
     }
 
     void reportLostBatches() {
         hasLostBatches = true;
         alarm.wakeNow();
+    }
+
+    /** Makes only {@code origin} repeat its payloads, because its claim that this server has lost them has no proof. */
+    void reportClaimedLoss(String origin) {
+        if (claimingOrigins.add(origin) && !hasPublishedLoss) {
+            unnotifiedOrigins.add(origin);
+            alarm.wakeNow();
+        }
     }
 
     private void publishChanges() {
@@ -97,13 +114,27 @@ final class RecordPublisher {
             alarm.wakeAfter(1);
         } else if (!hasPublishedLoss
                 && context.isStorageAvailable()
-                && (hasLostBatches || recovery.isLossSuspected())
+                && (hasLostBatches || recovery.isLossSuspected() || !unnotifiedOrigins.isEmpty())
                 && context.records().hasOrigin(serverName)
                 && recovery.isReady(null)) {
+            publishLossNotice(serverName);
+        }
+    }
+
+    private void publishLossNotice(String serverName) {
+        if (hasLostBatches || recovery.isLossSuspected()) {
             publishRecord(
                     "", serverName, new byte[0], context.getHandler().listSharedRoomServers(serverName, serverName));
             hasPublishedLoss = true;
+        } else {
+            // A restored disk may lack the last notice, so the epoch cannot be derived from that alone.
+            long epoch = SerialNumbers.createNumber(
+                    context.getStore(), context.getScheduler().getWallMillis());
+            byte[] body = LossNotice.fromRecord(context.records().findRecord(serverName))
+                    .encodeWithOrigins(unnotifiedOrigins, epoch);
+            publishRecord("", serverName, body, new LinkedHashSet<>(unnotifiedOrigins));
         }
+        unnotifiedOrigins.clear();
     }
 
     /** Any start may follow a rollback of the volume, which only a replica can rule out. */

@@ -1,12 +1,12 @@
 package org.dunmore.weft.federation.bundle;
 
-import java.lang.reflect.Modifier;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -38,12 +38,16 @@ public final class ForgedBundles {
 
     /** Returns a bundle that lists {@code roomIds}, and then has a record for each type and payload. */
     public static byte[] encodeBundle(
-            ServerIdentity writer, ServerKey recipient, List<RoomId> roomIds, List<Map.Entry<Integer, byte[]>> payloads) {
+            ServerIdentity writer,
+            ServerKey recipient,
+            List<RoomId> roomIds,
+            List<Map.Entry<Integer, byte[]>> payloads) {
         List<BundleRecord> records = new ArrayList<>();
         BundleCipher cipher = BundleCipher.createForWriting(recipient);
         records.add(BundleRecord.createWriterRecord(writer, cipher));
         records.add(new BundleRecord(
-                BundleRecord.ROOM_LIST, new ByteWriter().writeList(roomIds, RoomId::write).toByteArray()));
+                BundleRecord.ROOM_LIST,
+                new ByteWriter().writeList(roomIds, RoomId::write).toByteArray()));
         payloads.forEach(entry -> records.add(new BundleRecord(entry.getKey(), entry.getValue())));
         records.add(new BundleRecord(BundleRecord.END, new byte[0]));
         ByteWriter bundle = new ByteWriter().writeBytes(cipher.getHeader());

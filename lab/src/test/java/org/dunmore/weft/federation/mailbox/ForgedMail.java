@@ -1,13 +1,13 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.dunmore.weft.federation.wire.MailboxMessage;
-import org.dunmore.weft.core.crypto.Hpke;
-import org.dunmore.weft.core.codec.Compression;
-import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.core.crypto.ServerKey;
-import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Compression;
+import org.dunmore.weft.core.crypto.Hpke;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.federation.wire.MailboxMessage;
 
 /** Signs the mailbox's data with arbitrary content. */
 public final class ForgedMail {

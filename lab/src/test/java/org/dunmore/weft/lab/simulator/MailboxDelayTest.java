@@ -38,9 +38,6 @@ class MailboxDelayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the receiver drops the records beyond their origin's rate, whichever user they belong to",
-            withExceptions = AssertionError.class)
     void keyUploadsOfManyUsersDoNotHideTheRecordOfAnother() {
         Simulation simulation = new Simulation(1, 2);
         MailboxFixture mail = new MailboxFixture(simulation);

@@ -355,12 +355,16 @@ class MailboxTest {
     @Test
     void recordChangesOfOneOriginAreLimitedInRate() {
         startServers();
-        // The origin limits each user, so it takes many to exceed the rate.
+        // The origin limits each user, so it exceeds the rate only after a restart, which resets its budget.
         List<String> userIds = IntStream.range(0, 70)
                 .mapToObj(count -> "@u" + count % 48 + ":" + mail.getName(0))
                 .toList();
-        for (String userId : userIds) {
-            mail.publishKeys(0, userId, mail.createRandomBytes(300 << 10));
+        for (int count = 0; count < userIds.size(); count++) {
+            if (count == 48) {
+                mail.fixture.restartServer(0, _ -> {});
+                simulation.runFor(30_000);
+            }
+            mail.publishKeys(0, userIds.get(count), mail.createRandomBytes(300 << 10));
             simulation.runFor(5000);
         }
         assertThat(simulation.getNetwork().countBytes(simulation.selectServers(0), simulation.selectServers(1, 2, 3)))

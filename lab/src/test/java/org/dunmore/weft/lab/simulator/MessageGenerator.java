@@ -1,25 +1,20 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.federation.wire.Report;
-import org.dunmore.weft.federation.wire.MailboxMessage;
-import org.dunmore.weft.federation.bundle.ForgedBundles;
-import org.dunmore.weft.federation.mailbox.ForgedMail;
-import org.dunmore.weft.core.event.Identifiers;
-import java.lang.reflect.Modifier;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -28,14 +23,19 @@ import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.bundle.ForgedBundles;
+import org.dunmore.weft.federation.mailbox.ForgedMail;
 import org.dunmore.weft.federation.wire.Descriptor;
+import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.ReadReceipt;
 import org.dunmore.weft.federation.wire.Release;
+import org.dunmore.weft.federation.wire.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,21 +80,26 @@ public final class MessageGenerator {
     }
 
     MessageGenerator(Random random, Room room, SimulatedUser sender, SimulatedUser recipient) {
-        this(random, new Parties(
-                sender.server().getIdentity(),
-                sender.id(),
-                recipient.server().getIdentity().certificate().key(),
-                recipient.id(),
-                room.getId(),
-                IntStream.range(0, room.getLength()).mapToObj(position -> room.getEvent(position).getId()).toList(),
-                new byte[0]));
+        this(
+                random,
+                new Parties(
+                        sender.server().getIdentity(),
+                        sender.id(),
+                        recipient.server().getIdentity().certificate().key(),
+                        recipient.id(),
+                        room.getId(),
+                        IntStream.range(0, room.getLength())
+                                .mapToObj(position -> room.getEvent(position).getId())
+                                .toList(),
+                        new byte[0]));
     }
 
     /** Lets later frames reuse the parts of {@code value}, which is a real message or a part of one. */
     public void addSample(@Nullable Object value) {
         if (value instanceof List<?> list) {
             list.forEach(this::addSample);
-        } else if (value instanceof Record record && Modifier.isPublic(record.getClass().getModifiers())) {
+        } else if (value instanceof Record record
+                && Modifier.isPublic(record.getClass().getModifiers())) {
             List<Record> samples = samplesByType.computeIfAbsent(record.getClass(), _ -> new ArrayList<>());
             if (samples.size() < MAX_SAMPLE_COUNT) {
                 samples.add(record);
@@ -110,11 +115,12 @@ public final class MessageGenerator {
 
     /** Returns an authentic bundle whose last record has the type {@code lastType}, after some of other types. */
     public byte[] drawBundle(String lastType) {
-        List<String> types = new ArrayList<>(
-                drawList(() -> pickElement("MESSAGE", "MESSAGE", "PACK", "REMOVAL", "INVITED_ROOM", "RECOVERY_RESPONSE")));
+        List<String> types = new ArrayList<>(drawList(
+                () -> pickElement("MESSAGE", "MESSAGE", "PACK", "REMOVAL", "INVITED_ROOM", "RECOVERY_RESPONSE")));
         types.add(lastType);
         List<Map.Entry<Integer, byte[]>> payloads = new ArrayList<>();
-        types.forEach(type -> payloads.add(Map.entry(ForgedBundles.listRecordTypes().get(type), drawBundlePayload(type))));
+        types.forEach(
+                type -> payloads.add(Map.entry(ForgedBundles.listRecordTypes().get(type), drawBundlePayload(type))));
         // A pack requires the heads of a listed room.
         Message.Heads heads = (Message.Heads) MessageCodec.decode(drawFrame(Message.Heads.class));
         payloads.add(
@@ -127,12 +133,19 @@ public final class MessageGenerator {
         return switch (type) {
             case "WRITER", "END", "INVITED_ROOM" -> drawBytes();
             case "ROOM_LIST" ->
-                new ByteWriter().writeList(drawList(() -> new RoomId(drawEventId())), RoomId::write).toByteArray();
-            case "MESSAGE" -> drawFrame(pickElement(listRecordTypes(Message.class).toArray(Class<?>[]::new)));
+                new ByteWriter()
+                        .writeList(drawList(() -> new RoomId(drawEventId())), RoomId::write)
+                        .toByteArray();
+            case "MESSAGE" ->
+                drawFrame(pickElement(listRecordTypes(Message.class).toArray(Class<?>[]::new)));
             case "RECEIPTS" ->
-                new ByteWriter().writeBytes(drawEventId().toBytes()).writeByte(random.nextInt(5)).toByteArray();
+                new ByteWriter()
+                        .writeBytes(drawEventId().toBytes())
+                        .writeByte(random.nextInt(5))
+                        .toByteArray();
             case "PACK" -> ((Message.PackChunk) MessageCodec.decode(drawFrame(Message.PackChunk.class))).bytes();
-            case "RECOVERY_REQUEST", "RECOVERY_RESPONSE" -> new ByteWriter().writeLong(drawLong()).toByteArray();
+            case "RECOVERY_REQUEST", "RECOVERY_RESPONSE" ->
+                new ByteWriter().writeLong(drawLong()).toByteArray();
             case "REMOVAL" -> drawFrame(Message.Heads.class);
             default -> throw new AssertionError("the bundle record " + type + " has no generator");
         };
@@ -228,7 +241,9 @@ public final class MessageGenerator {
     }
 
     private @Nullable Object drawComponent(RecordComponent component, @Nullable Record sample) {
-        if (component.getType() == int.class && lastIdsByName.containsKey(component.getName()) && random.nextBoolean()) {
+        if (component.getType() == int.class
+                && lastIdsByName.containsKey(component.getName())
+                && random.nextBoolean()) {
             return lastIdsByName.get(component.getName());
         }
         if (sample == null || random.nextInt(4) == 0) {
@@ -241,10 +256,13 @@ public final class MessageGenerator {
     /** Returns null unless {@code type} has content that is read only if its signature is valid. */
     private @Nullable Object drawSignedRecord(Class<?> type) {
         if (type == MailboxMessage.RecordList.class) {
-            return new MailboxMessage.RecordList(drawInteger(), random.nextInt(3), drawList(() -> mail.signRecord(
-                    pickElement(parties.senderId, "+" + parties.senderId, drawString()),
-                    ++lastVersion,
-                    mutateBytes(parties.deviceRecordBody))));
+            return new MailboxMessage.RecordList(
+                    drawInteger(),
+                    random.nextInt(3),
+                    drawList(() -> mail.signRecord(
+                            pickElement(parties.senderId, "+" + parties.senderId, drawString()),
+                            ++lastVersion,
+                            mutateBytes(parties.deviceRecordBody))));
         } else if (type == MailboxMessage.SignedBatch.class) {
             byte[] messages = new ByteWriter()
                     .writeString(parties.senderId)
@@ -257,13 +275,21 @@ public final class MessageGenerator {
                     createQueueId(parties.senderId, parties.recipientId),
                     parties.recipientKey,
                     mutateBytes(messages),
-                    drawPosition(), pickElement(0L, drawPosition()), drawPosition(), pickElement(0L, drawPosition()), drawInteger()));
+                    drawPosition(),
+                    pickElement(0L, drawPosition()),
+                    drawPosition(),
+                    pickElement(0L, drawPosition()),
+                    drawInteger()));
         } else if (type == MailboxMessage.SignedReceipt.class) {
             return new MailboxMessage.SignedReceipt(
                     mail.signReceipt(createQueueId(parties.recipientId, parties.senderId), drawPosition()));
         } else if (pickSample(type) instanceof Report report) {
             return Report.createSigned(
-                    pickElement(Report.Kind.values()), report.id(), report.version() + ++lastVersion, mutateBytes(report.body()), signer);
+                    pickElement(Report.Kind.values()),
+                    report.id(),
+                    report.version() + ++lastVersion,
+                    mutateBytes(report.body()),
+                    signer);
         }
         return null;
     }

@@ -1,17 +1,16 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.codec.Json;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.dunmore.weft.core.codec.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Changes one place of a valid payload, so that its parser passes the checks of the rest. */
 final class Mutator {
-    private static final JsonNode SENSELESS_VALUES = Json.MAPPER.readTree(
-            """
+    private static final JsonNode SENSELESS_VALUES = Json.MAPPER.readTree("""
             [null, true, -1, 0, 0.5, 2147483648, 1e99, "", "@", ":", "!", "$", "#:", "\\u0000", "\\ud800", [], [null], [[]], [1], {}, {"": null}, {"@": {"": {}}}]""");
 
     private Mutator() {}

@@ -1,11 +1,10 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.state.RoomState;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -16,6 +15,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.view.MembershipIndex;
 import org.dunmore.weft.core.view.RepairPolicy;
 import org.dunmore.weft.core.view.ViewRegistry;
@@ -63,7 +63,8 @@ class StateMemoryTest {
         RoomRegistry rooms = fixture.getServer(0).getNode().getRooms();
         List<RoomState> states = new ArrayList<>();
         for (int index = 0; index < 80; index++) {
-            Room room = fixture.getServer(0).getRoom(fixture.simulation().awaitResult(fixture.getUser(0).createRoom("invite")));
+            Room room = fixture.getServer(0)
+                    .getRoom(fixture.simulation().awaitResult(fixture.getUser(0).createRoom("invite")));
             String content = "{\"users\":{" + joinNames(index, ":1") + "}}";
             rooms.authorEvent(room, fixture.getUser(0).createBody(EventTypes.POWER_LEVELS, "", content));
             states.add(room.getCurrentState());

@@ -4,16 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one user or peer does must not delay the traffic of other users from server 0 to server 1. */
 class UserShareTest {
@@ -77,7 +76,6 @@ class UserShareTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void forwardedBatchThatNamesAnInventedReceiptMakesNoOtherOriginRepeat() {
         assertThat(countRepeatedBatches(0)).isZero();
     }
@@ -112,7 +110,9 @@ class UserShareTest {
             throw new IllegalStateException("server 2 has not sent the false batch");
         }
         return batches.stream()
-                .filter(batch -> !Arrays.equals(batch, falseBatch))
+                .filter(batch -> MailboxMessage.QueueId.read(new ByteReader(batch))
+                        .origin()
+                        .equals(mail.getName(0)))
                 .count();
     }
 

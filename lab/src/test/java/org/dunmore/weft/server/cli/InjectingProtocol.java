@@ -1,11 +1,5 @@
 package org.dunmore.weft.server.cli;
 
-import org.dunmore.weft.federation.wire.Message;
-import org.dunmore.weft.federation.Protocol;
-import org.dunmore.weft.federation.wire.MessageCodec;
-import org.dunmore.weft.core.crypto.ServerCertificate;
-import org.dunmore.weft.federation.Effect;
-import org.dunmore.weft.federation.ForwardingProtocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -14,6 +8,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
 
 /** Gives the node of a real server frames on a connection without a socket, which it reopens after each refusal. */
 final class InjectingProtocol extends ForwardingProtocol {
@@ -88,7 +88,8 @@ final class InjectingProtocol extends ForwardingProtocol {
         List<Effect> socketEffects = new ArrayList<>();
         for (Effect effect : delegate.drainEffects()) {
             switch (effect) {
-                case Effect.Send(long id, byte[] frame) when id == injectedId -> {
+                case Effect.Send(long id, byte[] frame)
+                when id == injectedId -> {
                     messageListener.accept(MessageCodec.decode(frame));
                     delegate.onWritten(id, frame.length);
                 }

@@ -1,16 +1,5 @@
 package org.dunmore.weft.server.cli;
 
-import org.dunmore.weft.server.Server;
-import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.federation.bundle.ForgedBundles;
-import org.dunmore.weft.lab.simulator.MessageGenerator;
-import org.dunmore.weft.server.config.ServerConfig;
-import org.dunmore.weft.server.ServerSetup;
-import org.dunmore.weft.core.crypto.ServerIdentity;
-import org.dunmore.weft.server.SystemTime;
-import org.dunmore.weft.federation.TimeSource;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
@@ -18,19 +7,30 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.bundle.ForgedBundles;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.lab.simulator.MessageGenerator;
+import org.dunmore.weft.server.Server;
+import org.dunmore.weft.server.ServerSetup;
+import org.dunmore.weft.server.SystemTime;
+import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.LongStream;
 
 /**
  * South first uses its features with the real server north. North then gets senseless messages and bundles of every type in
@@ -120,7 +120,8 @@ class SenselessPeerTest implements TimeSource {
     private void startNorth() {
         north = Server.start(ServerConfig.load(federation.getConfigFile("north")), this, (newNode, _) -> {
             node = newNode;
-            instances.add(new InjectingProtocol(newNode, southIdentity.certificate(), clockOffsetMillis, newMessages::add));
+            instances.add(
+                    new InjectingProtocol(newNode, southIdentity.certificate(), clockOffsetMillis, newMessages::add));
             return instances.getLast();
         });
     }
@@ -136,7 +137,9 @@ class SenselessPeerTest implements TimeSource {
         bob.get("/publicRooms?server=north");
         bob.post("/keys/upload", describeKeys(bob));
         alice.post("/keys/upload", describeKeys(alice));
-        bob.post("/keys/claim", Map.of("one_time_keys", Map.of("@alice:north", Map.of(getDeviceId(alice), "signed_curve25519"))));
+        bob.post(
+                "/keys/claim",
+                Map.of("one_time_keys", Map.of("@alice:north", Map.of(getDeviceId(alice), "signed_curve25519"))));
         alice.sendRequest(
                 "PUT", "/sendToDevice/test/1", Map.of("messages", Map.of("@bob:south", Map.of("*", Map.of()))));
         String invitedId = bob.post("/createRoom", Map.of("invite", List.of("@alice:north")))
@@ -148,13 +151,17 @@ class SenselessPeerTest implements TimeSource {
         waitUntil(() -> bob.get("/sync").at("/rooms/invite").has(declinedId));
         bob.post("/rooms/" + declinedId + "/leave", Map.of());
         String eventId = bob.sendRequest(
-                        "PUT", "/rooms/" + roomId + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "text"))
+                        "PUT",
+                        "/rooms/" + roomId + "/send/m.room.message/1",
+                        Map.of("msgtype", "m.text", "body", "text"))
                 .path("event_id")
                 .asString();
         bob.post("/rooms/" + roomId + "/receipt/m.read/" + eventId, Map.of());
         waitUntil(() -> alice.get("/sync").at("/rooms/invite").has(invitedId)
                 && !alice.get("/sync").findValues(eventId).isEmpty()
-                && !alice.post("/keys/query", createKeyQuery()).at("/device_keys/@bob:south").isEmpty());
+                && !alice.post("/keys/query", createKeyQuery())
+                        .at("/device_keys/@bob:south")
+                        .isEmpty());
     }
 
     private static String getDeviceId(JsonClient user) {
@@ -188,7 +195,9 @@ class SenselessPeerTest implements TimeSource {
                 loadIdentity("north").certificate().key(),
                 "@alice:north",
                 RoomId.parse(roomId),
-                alice.get("/rooms/" + roomId + "/messages?dir=b").path("chunk").valueStream()
+                alice.get("/rooms/" + roomId + "/messages?dir=b")
+                        .path("chunk")
+                        .valueStream()
                         .map(event -> EventId.parse(event.path("event_id").asString()))
                         .toList(),
                 callOnLoop(() -> Objects.requireNonNullElseGet(
@@ -197,7 +206,8 @@ class SenselessPeerTest implements TimeSource {
     }
 
     private ServerIdentity loadIdentity(String serverName) {
-        return ServerSetup.load(ServerConfig.load(federation.getConfigFile(serverName)), systemTime).identity();
+        return ServerSetup.load(ServerConfig.load(federation.getConfigFile(serverName)), systemTime)
+                .identity();
     }
 
     private MessageGenerator updateGenerator() {
@@ -213,7 +223,8 @@ class SenselessPeerTest implements TimeSource {
 
     private void importBundle(byte[] bundle) {
         JsonClient admin = federation.createAdminClient("north");
-        String path = "/bundle_imports/" + admin.post("/bundle_imports", Map.of()).path("id").asString();
+        String path = "/bundle_imports/"
+                + admin.post("/bundle_imports", Map.of()).path("id").asString();
         admin.postBytes(path, bundle);
         admin.post(path + "/finish", Map.of());
     }

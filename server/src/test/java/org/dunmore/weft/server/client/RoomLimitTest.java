@@ -1,10 +1,10 @@
 package org.dunmore.weft.server.client;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.room.RoomLimit;
 import org.junit.jupiter.api.Test;

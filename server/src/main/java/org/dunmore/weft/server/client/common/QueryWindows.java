@@ -1,18 +1,18 @@
 package org.dunmore.weft.server.client.common;
 
-import org.jspecify.annotations.Nullable;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.dunmore.weft.federation.RemoteFailureException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the unanswered queries of each type to each server, and shares them among the users who ask. A peer charges for
@@ -32,7 +32,8 @@ final class QueryWindows {
     private static final long TIMEOUT_MILLIS = 10_000;
 
     /** @param claimantId for key claims, which have a window for each user: one that times out returns no one-time key */
-    private record Key(String serverName, String type, @Nullable String claimantId) {}
+    private record Key(
+            String serverName, String type, @Nullable String claimantId) {}
 
     private record Query(String userId, byte[] request, CompletableFuture<byte[]> response) {}
 
@@ -96,7 +97,9 @@ final class QueryWindows {
         queryCountsByUser.merge(userId, 1, Integer::sum);
         var _ = query.response.whenComplete(
                 (_, _) -> queryCountsByUser.computeIfPresent(userId, (_, count) -> count == 1 ? null : count - 1));
-        window.waitingQueriesByUser.computeIfAbsent(userId, _ -> new ArrayDeque<>()).add(query);
+        window.waitingQueriesByUser
+                .computeIfAbsent(userId, _ -> new ArrayDeque<>())
+                .add(query);
         startQueries(key, window);
         if (window.waitingQueriesByUser.containsKey(userId)) {
             var _ = eventLoop.schedule(() -> failQuery(key, window, query), TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);

@@ -55,7 +55,11 @@ public final class RemoteQueries {
      * @param resultParser validates the result, which is untrusted
      */
     public <T> CompletableFuture<T> sendQuery(
-            String requesterId, String serverName, String type, ObjectNode arguments, Function<JsonFields, T> resultParser) {
+            String requesterId,
+            String serverName,
+            String type,
+            ObjectNode arguments,
+            Function<JsonFields, T> resultParser) {
         if (!Identifiers.isServerName(serverName)) {
             throw MatrixException.createInvalidParameterError("the server name is malformed");
         }

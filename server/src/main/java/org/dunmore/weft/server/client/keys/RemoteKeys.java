@@ -123,7 +123,8 @@ final class RemoteKeys {
     }
 
     /** Completes with the keys that reachable servers have issued within the timeout for the remote devices in {@code algorithms}. */
-    CompletableFuture<Map<DeviceAddress, ObjectNode>> claimKeys(String requesterId, Map<DeviceAddress, String> algorithms) {
+    CompletableFuture<Map<DeviceAddress, ObjectNode>> claimKeys(
+            String requesterId, Map<DeviceAddress, String> algorithms) {
         Map<DeviceAddress, ObjectNode> claimedKeys = new HashMap<>();
         List<CompletableFuture<?>> claims = new ArrayList<>();
         Map<String, ObjectNode> requestsByServer = new HashMap<>();
@@ -141,7 +142,8 @@ final class RemoteKeys {
                 }
             }
         });
-        requestsByServer.forEach((serverName, request) -> claims.add(sendClaim(requesterId, serverName, request, claimedKeys)));
+        requestsByServer.forEach(
+                (serverName, request) -> claims.add(sendClaim(requesterId, serverName, request, claimedKeys)));
         CompletableFuture<Map<DeviceAddress, ObjectNode>> result = new CompletableFuture<>();
         var _ = CompletableFuture.allOf(claims.toArray(CompletableFuture[]::new))
                 .whenCompleteAsync((_, _) -> result.complete(claimedKeys), context.eventLoop());
@@ -176,7 +178,8 @@ final class RemoteKeys {
             String requesterId, String serverName, ObjectNode request, Map<DeviceAddress, ObjectNode> claimedKeys) {
         return queries.limitWaitInSplit(
                 serverName,
-                queries.sendQuery(requesterId,
+                queries.sendQuery(
+                        requesterId,
                         serverName,
                         CLAIM_QUERY,
                         JsonFields.createObject().set(KeyQueries.ONE_TIME_KEYS, request),

@@ -71,7 +71,8 @@ public final class Aliases {
     }
 
     public void addRoutes(SessionRouter routes) {
-        Router.AsyncHandler remoteHandler = routes.wrapHandler((request, session) -> getAlias(request, session.userId()));
+        Router.AsyncHandler remoteHandler =
+                routes.wrapHandler((request, session) -> getAlias(request, session.userId()));
         routes.getRouter().addAsyncRoute("GET", SessionRouter.PREFIX + "/directory/room/{alias}", request -> {
             String alias = requireAlias(request.getPathParameter("alias"));
             if (!isLocal(alias)) {
@@ -102,7 +103,8 @@ public final class Aliases {
                                 : resolveClaimedAlias(alias, requesterId, claimingRooms));
     }
 
-    private CompletableFuture<ResolvedAlias> resolveClaimedAlias(String alias, String requesterId, List<Room> claimingRooms) {
+    private CompletableFuture<ResolvedAlias> resolveClaimedAlias(
+            String alias, String requesterId, List<Room> claimingRooms) {
         Optional<CompletableFuture<ResolvedAlias>> fallback = knownAliases
                 .findConfirmedRoom(alias, claimingRooms)
                 .map(room -> CompletableFuture.completedFuture(describeRoom(room)));
@@ -131,7 +133,8 @@ public final class Aliases {
     }
 
     private CompletableFuture<ResolvedAlias> queryAlias(String alias, String requesterId) {
-        return queries.sendQuery(requesterId,
+        return queries.sendQuery(
+                requesterId,
                 Identifiers.getServerName(requireAlias(alias)),
                 QUERY_TYPE,
                 JsonFields.createObject().put("alias", alias),

@@ -142,7 +142,10 @@ public final class MembershipEndpoints {
         return target.startsWith("#")
                 ? memberships
                         .pendingJoins
-                        .failIfLeft(session.userId(), aliases.resolveAlias(target, session.userId()), Aliases.ResolvedAlias::roomId)
+                        .failIfLeft(
+                                session.userId(),
+                                aliases.resolveAlias(target, session.userId()),
+                                Aliases.ResolvedAlias::roomId)
                         .thenCompose(resolved -> joinRoom(request, session, resolved.roomId(), resolved.servers())
                                 .thenApply(response -> {
                                     aliases.recordJoin(target, resolved.roomId());

@@ -152,7 +152,8 @@ public final class Profiles {
         // Element offers a typed user ID for an invite only after this request has ended.
         return queries.limitWaitInSplit(
                 serverName,
-                queries.sendQuery(session.userId(),
+                queries.sendQuery(
+                        session.userId(),
                         serverName,
                         QUERY_TYPE,
                         JsonFields.createObject().put("user_id", userId),

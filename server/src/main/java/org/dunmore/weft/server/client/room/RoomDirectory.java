@@ -64,7 +64,8 @@ public final class RoomDirectory {
                 "GET",
                 "/publicRooms",
                 (request, session) -> listRooms(
-                        request, session.userId(),
+                        request,
+                        session.userId(),
                         request.getQueryInteger("limit", MAX_PAGE_SIZE, MAX_PAGE_SIZE),
                         request.findQueryParameter("since"),
                         JsonFields.createObject()));
@@ -79,7 +80,8 @@ public final class RoomDirectory {
                     .put("search_term", filter.findString("generic_search_term", PublishedRooms.MAX_TEXT_LENGTH))
                     .put("third_party", body.findString("third_party_instance_id") != null);
             parseRoomTypes(filter).forEach(query.putArray("room_types")::add);
-            return listRooms(request, session.userId(), body.getCount("limit", MAX_PAGE_SIZE), body.findString("since"), query);
+            return listRooms(
+                    request, session.userId(), body.getCount("limit", MAX_PAGE_SIZE), body.findString("since"), query);
         });
     }
 

@@ -46,7 +46,8 @@ public final class RoomLimit {
         }
         long roomCount = roomCountsByUser.getOrDefault(userId, freeCount);
         if (roomCount >= freeCount) {
-            roomCount = storedRooms.stream().filter(room -> hasJoined(room, userId)).count();
+            roomCount =
+                    storedRooms.stream().filter(room -> hasJoined(room, userId)).count();
         }
         if (roomCount >= freeCount) {
             throw createLimitError(userId + " has joined " + roomCount + " stored rooms, and the limit is " + freeCount
@@ -62,7 +63,8 @@ public final class RoomLimit {
     }
 
     private static MatrixException createLimitError(String usage) {
-        return MatrixException.createForbiddenError(usage
-                + "; leave and forget unused rooms that other servers hold, or ask the operator to raise the heap limit (-Xmx)");
+        return MatrixException.createForbiddenError(
+                usage
+                        + "; leave and forget unused rooms that other servers hold, or ask the operator to raise the heap limit (-Xmx)");
     }
 }

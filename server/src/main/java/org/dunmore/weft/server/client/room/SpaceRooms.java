@@ -148,7 +148,8 @@ public final class SpaceRooms {
         return answers.get(query, (_, _) -> {
             ObjectNode arguments = JsonFields.createObject();
             query.roomIds.stream().map(RoomId::toString).forEach(arguments.putArray("room_ids")::add);
-            return queries.sendQuery(requesterId,
+            return queries.sendQuery(
+                            requesterId,
                             query.serverName,
                             QUERY_TYPE,
                             arguments,

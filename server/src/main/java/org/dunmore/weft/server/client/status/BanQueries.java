@@ -65,7 +65,8 @@ public final class BanQueries {
     }
 
     private CompletableFuture<ObjectNode> askServer(String serverName, RoomId roomId, StateEvent ban) {
-        return queries.sendQuery(ban.getStateKey(),
+        return queries.sendQuery(
+                ban.getStateKey(),
                 serverName,
                 QUERY_TYPE,
                 JsonFields.createObject()
