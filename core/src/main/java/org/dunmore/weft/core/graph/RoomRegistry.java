@@ -518,8 +518,7 @@ public final class RoomRegistry {
         Arrays.setAll(references, index -> index);
         Pack.Entry entry = new Pack.Entry(
                 event.origin(), event.sequence(), references, event.timestamp(), event.body(), signature);
-        int frontierAfter =
-                event.body().isState() ? room.getStateGraph().addStateEvent(frontier, event, position) : frontier;
+        int frontierAfter = event.body().isState() ? addOwnStateEvent(room, frontier, event) : frontier;
         NewRow row = new NewRow(
                 new IdTable(List.of(event.id()), 1),
                 0,
@@ -541,6 +540,20 @@ public final class RoomRegistry {
         StoredEvent stored = room.getEvent(position);
         room.authoredBranch = room.getChains().getBranch(stored.getBranchIndex());
         return stored;
+    }
+
+    /** Servers would disagree on an event that holds where it is appended, and is canceled where its frontier is resolved. */
+    private static int addOwnStateEvent(Room room, int frontier, Event event) {
+        StateGraph graph = room.getStateGraph();
+        int frontierAfter = graph.addStateEvent(frontier, event, room.getLength());
+        if (graph.getState(frontier).cancelsAppendedEvent(graph.getEventOfFrontier(frontierAfter))) {
+            graph.rollback();
+            throw new UnauthorizedException(
+                    "the room version " + graph.getRoomVersion().getIdentifier()
+                            + " would cancel this change, because a concurrent promotion of its target to at least the sender's level"
+                            + " still counts; ask a user with a higher level, or upgrade the room");
+        }
+        return frontierAfter;
     }
 
     private void requireLocalSender(EventBody body) {

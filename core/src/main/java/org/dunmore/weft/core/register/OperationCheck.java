@@ -132,13 +132,10 @@ final class OperationCheck {
      * The corrections need no such test, because their base stands.
      */
     OperationStatus checkInheritedLevels(int operation, long level) {
-        OperationKind kind = operations.getKind(operation);
-        if (graph.hasCorrections
-                || level == PowerLevels.INFINITE
-                || (kind != OperationKind.LEVEL && kind.list != ListKind.REMOVALS)
-                || operations.writesOwnLevel(operation)) {
+        if (!readsInheritedLevel(graph, operation, level)) {
             return OperationStatus.VALID;
         }
+        OperationKind kind = operations.getKind(operation);
         int target = operations.getSubject(operation);
         boolean isInteger = kind == OperationKind.LEVEL && operations.hasLevel(operation);
         LongPredicate permitsTarget =
@@ -158,6 +155,14 @@ final class OperationCheck {
             }
         }
         return OperationStatus.VALID;
+    }
+
+    static boolean readsInheritedLevel(RegisterGraph graph, int operation, long level) {
+        OperationKind kind = graph.operations.getKind(operation);
+        return !graph.hasCorrections
+                && level != PowerLevels.INFINITE
+                && (kind == OperationKind.LEVEL || kind.list == ListKind.REMOVALS)
+                && !graph.operations.writesOwnLevel(operation);
     }
 
     /** Returns whether the first write that stands in the lineage of the entry of {@code user} is an integer. */

@@ -175,6 +175,24 @@ public final class Resolution {
         return editor.buildResolution();
     }
 
+    /**
+     * Returns whether the check that {@link #appendEvent} omits would cancel an operation of {@code event}. Only the inherited level of
+     * org.dunmore.weft.2 can do that.
+     */
+    public boolean cancelsAppendedEvent(int event) {
+        Operations operations = graph.operations;
+        if (IntStream.range(operations.getFirstOperation(event), operations.getFirstOperation(event + 1))
+                .noneMatch(operation ->
+                        OperationCheck.readsInheritedLevel(graph, operation, operations.getInitialLevel(operation)))) {
+            return false;
+        }
+        PersistentBitSet.Editor newEvents = events.edit();
+        newEvents.add(event);
+        ResolutionUpdate update = new ResolutionUpdate(this, newEvents.build());
+        while (update.runStep()) {}
+        return update.buildResolution().isCanceled(event);
+    }
+
     private int selectLater(int left, int right) {
         return right == NONE || (left != NONE && graph.compareOrder(left, right) > 0) ? left : right;
     }

@@ -151,6 +151,11 @@ public final class RoomState {
                 : resolution.getLevels().hasSameWinners(other.resolution.getLevels());
     }
 
+    /** Returns whether resolution would cancel {@code event}, whose state before is this one, although no event is concurrent with it. */
+    public boolean cancelsAppendedEvent(StateEvent event) {
+        return resolution != null && resolution.cancelsAppendedEvent(event.index);
+    }
+
     /** Returns whether resolution has canceled an operation of {@code event}. False in versions without registers. */
     public boolean isCanceled(StateEvent event) {
         return resolution != null && resolution.isCanceled(event.index);
