@@ -5,4 +5,4 @@
 - **Cause.** A restore kept only the events whose IDs the backup lacked, so a stub beat a whole row and a newer key. A repair copies only the current chunks.
 - **Fix.** `StubSalvage` gives each stub of the backup the content or the key of the replaced data. A content that the replaced data had erased stays erased, and the next start calls the erasure listeners for it.
 - **Test.** `LostChunkTest.restoreKeepsHistoryThatHasReturnedFromASoleArchive`, `restoreKeepsAChunkThatWasEvictedAgainBeforeBothArchivesWereRepaired`.
-- **Cost.** A restore reads the stubs of both stores, and needs space for the returned contents. A new table, `UNNOTIFIED_ERASURES`. A chunk keeps the backup's key if the replaced rows are damaged, lack its signatures, or are stubs in another order, as after a wipe.
+- **Cost.** A restore reads the stubs of both stores, and needs space for the returned contents. A new table, `UNNOTIFIED_ERASURES`. A chunk keeps the backup's key if the replaced rows are damaged, or are stubs in another order.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -170,6 +171,22 @@ final class EventLog implements RowContext {
         if (!rewritten.hasSameRows(segment)) {
             caches.segments().removeSegment(roomNumber, startPosition);
             storeSegment(startPosition, rewritten, COMPRESSION);
+        }
+    }
+
+    /** Clears {@link StoredEvent#CUT_POINT} in the rows at {@code positions}, which are in full segments. */
+    void clearCutPoints(BitSet positions) {
+        for (int position = positions.nextSetBit(0); position >= 0; ) {
+            int startPosition = position & -Segment.ROW_COUNT;
+            Segment segment = loadSegment(startPosition).copyWithRows(_ -> null);
+            while (position >= 0 && position < startPosition + Segment.ROW_COUNT) {
+                segment.data.getBuffer()[segment.rowOffsets[position - startPosition]] &= ~StoredEvent.CUT_POINT;
+                caches.rows().remove(roomNumber, position);
+                position = positions.nextSetBit(position + 1);
+            }
+            caches.segments().removeSegment(roomNumber, startPosition);
+            storeSegment(startPosition, segment, COMPRESSION);
+            store.commitWritesIfLarge();
         }
     }
 

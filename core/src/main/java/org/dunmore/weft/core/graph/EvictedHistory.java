@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -163,6 +164,7 @@ public final class EvictedHistory {
         });
         plan.chunks.forEach(chunk ->
                 store.put(chunk.reference().createRowKey(), chunk.reference().encodeValue()));
+        new ArchiveClock(store).advanceClock(0);
         deleteCopies(plan.startPosition);
         setCursor(plan.startPosition + SEGMENT_LENGTH);
         return true;
@@ -246,9 +248,18 @@ public final class EvictedHistory {
         setCursor(Math.min(getCursor(), startPosition));
     }
 
-    /** Replaces the stubs of this restored room with what {@code source} has for their events. See {@link StubSalvage}. */
-    void salvageStubs(LogSalvage source) {
-        new StubSalvage(store, room, caches.rowWriter(), source).salvageChunks();
+    /** See {@link LogSalvage#salvageStubs}. */
+    boolean salvageStubs(LogSalvage source, boolean hasNewerKeys) {
+        BitSet clearedPositions =
+                new StubSalvage(store, room, caches.rowWriter(), source, hasNewerKeys).salvageChunks();
+        if (clearedPositions.isEmpty()) {
+            return false;
+        }
+        room.getLog().clearCutPoints(clearedPositions);
+        // A stored pack must start and end at cut points.
+        deleteRows(Table.PACK_RANGES, 0, clearedPositions.length() + 1);
+        deleteRows(Table.PACKS, 0, clearedPositions.length() + 1);
+        return true;
     }
 
     /** Calls the erasure listeners for the stub at {@code position}, which a restore has erased while no listener existed. */

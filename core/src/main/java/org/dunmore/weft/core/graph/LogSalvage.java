@@ -209,9 +209,12 @@ public final class LogSalvage implements RowContext {
         }
     }
 
-    /** Gives the stubs of {@code holder}, the room in a restored backup, the contents or chunk keys of this log. */
-    public void salvageStubs(Room holder) {
-        holder.getEvictedHistory().salvageStubs(this);
+    /**
+     * Gives the stubs of {@code holder}, the room in a restored backup, the contents of this log, and with {@code hasNewerKeys}
+     * its chunk keys. Returns whether {@code holder} has lost cut points.
+     */
+    public boolean salvageStubs(Room holder, boolean hasNewerKeys) {
+        return holder.getEvictedHistory().salvageStubs(this, hasNewerKeys);
     }
 
     ReadableRows getRows() {

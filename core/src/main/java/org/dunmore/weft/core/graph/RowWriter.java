@@ -92,6 +92,9 @@ final class RowWriter {
         boolean longText = body.textLength() > TextStore.MAX_SHORT_TEXT_BYTES;
         row.clear();
         event.writeFieldsBeforeContent(longText ? StoredEvent.LONG_TEXT : 0, signature, row);
+        if (signature == null) {
+            clearSignedFlag(row);
+        }
         writeContentHeader(
                 event.getFormat(), body, body.erasure() == null && (event.getContentFlags() & StoredEvent.FLAT) != 0);
         if (!longText) {
@@ -110,6 +113,12 @@ final class RowWriter {
             erasure.write(row.writeByte((event.getContentFlags() & StoredEvent.CURRENT_FORMAT) | StoredEvent.ERASED));
         }
         return row.writeVarint(event.getTextLength()).writeSizedBytes(summary);
+    }
+
+    /** Marks the encoded {@code row}, which has no signature field, as unsigned, and returns it. */
+    static ByteWriter clearSignedFlag(ByteWriter row) {
+        row.getBuffer()[0] &= ~StoredEvent.SIGNED;
+        return row;
     }
 
     private void writeContentHeader(int format, PackedBody body, boolean flat) {

@@ -3,8 +3,10 @@ package org.dunmore.weft.core.graph;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.Erasure;
@@ -15,7 +17,7 @@ import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the stubs of a restored room the contents, or the chunk keys, that the replaced store has for their events. Only the
+ * Gives the stubs of a restored room the contents, or the newer chunk keys, that the replaced store has for their events. Only the
  * current chunks are copied to a repaired archive, so no archive may hold a chunk that the backup alone names.
  */
 final class StubSalvage {
@@ -24,6 +26,9 @@ final class StubSalvage {
     private final RowWriter rowWriter;
     private final LogSalvage source;
 
+    /** Whether {@code source} has the later {@link ArchiveClock}. */
+    private final boolean hasNewerKeys;
+
     /** For each position of {@code room} that can be a stub, that of its event in {@code source}, or -1. */
     private final int[] sourcePositions;
 
@@ -31,7 +36,8 @@ final class StubSalvage {
     private final @Nullable ChunkReference[] ownReferences = new ChunkReference[Segment.ROW_COUNT];
     private final @Nullable ChunkReference[] sourceReferences = new ChunkReference[Segment.ROW_COUNT];
 
-    StubSalvage(KeyValueStore store, Room room, RowWriter rowWriter, LogSalvage source) {
+    StubSalvage(KeyValueStore store, Room room, RowWriter rowWriter, LogSalvage source, boolean hasNewerKeys) {
+        this.hasNewerKeys = hasNewerKeys;
         this.store = store;
         this.room = room;
         this.rowWriter = rowWriter;
@@ -40,19 +46,41 @@ final class StubSalvage {
         sourcePositions = new int[segmentCount * Segment.ROW_COUNT];
     }
 
-    void salvageChunks() {
+    /** Returns the positions that are no cut points any more, because {@code source} lacks signatures of the stubs. */
+    BitSet salvageChunks() {
         if (sourcePositions.length == 0) {
-            return;
+            return new BitSet();
         }
         mapPositions();
+        BitSet unsignedPositions = new BitSet();
+        forEachReplaceableRange((start, end) ->
+                IntStream.range(start, end).filter(this::losesSignature).forEach(unsignedPositions::set));
+        CutPointPlanner planner = new CutPointPlanner(room);
+        planner.planCutPoints(unsignedPositions);
+        forEachReplaceableRange((start, end) -> {
+            if (IntStream.range(start, end).noneMatch(planner.requiredPositions::get)) {
+                replaceRange(start, end);
+                store.commitWritesIfLarge();
+            }
+        });
+        return planner.clearedPositions;
+    }
+
+    private boolean losesSignature(int position) {
+        StoredEvent event = room.getEvent(position);
+        StoredEvent row = findSourceRow(position);
+        // A stub that takes the key of another chunk has only the signature that the chunk holds.
+        return row != null && event.hasSignature() && !row.hasSignature() && (event.isEvicted() || row.isEvicted());
+    }
+
+    private void forEachReplaceableRange(BiConsumer<Integer, Integer> visitor) {
         for (int start = 0; start < sourcePositions.length; ) {
             if (start % Segment.ROW_COUNT == 0) {
                 loadReferences(start);
             }
             int end = findRangeEnd(start);
             if (hasOutdatedChunk(start, end) && IntStream.range(start, end).allMatch(this::isReplaceable)) {
-                replaceRange(start, end);
-                store.commitWritesIfLarge();
+                visitor.accept(start, end);
             }
             start = end;
         }
@@ -97,12 +125,12 @@ final class StubSalvage {
         StoredEvent row = findSourceRow(position);
         if (row != null && row.isEvicted()) {
             // The key must decrypt no content that the backup has erased.
-            return sourceReferences[position % Segment.ROW_COUNT] != null
+            return hasNewerKeys
+                    && sourceReferences[position % Segment.ROW_COUNT] != null
                     && event.getErasure() == null
                     && (event.isEvicted() || row.getErasure() == null);
         }
-        return !event.isEvicted()
-                || (row != null && source.readBody(row) != null && (row.hasSignature() || !event.hasSignature()));
+        return !event.isEvicted() || (row != null && source.readBody(row) != null);
     }
 
     private void replaceRange(int start, int end) {
@@ -132,19 +160,26 @@ final class StubSalvage {
     private @Nullable ByteWriter encodeReplacement(StoredEvent event, Map<Integer, PackedBody> longBodies) {
         int position = event.getPosition();
         StoredEvent row = findSourceRow(position);
-        if (row == null || row.isEvicted() == event.isEvicted()) {
+        if (row == null || (!row.isEvicted() && !event.isEvicted())) {
             return null;
         }
         if (row.isEvicted()) {
-            byte[] summary = EvictedHistory.computeSummary(event);
+            byte[] summary = event.isEvicted() ? readSummary(event) : EvictedHistory.computeSummary(event);
             store.delete(Table.LONG_TEXTS.createKey(room.getNumber(), position));
-            return rowWriter.encodeStub(event, null, summary);
+            ByteWriter stub = rowWriter.encodeStub(event, null, summary);
+            return row.hasSignature() ? stub : RowWriter.clearSignedFlag(stub);
         }
         PackedBody body = PackedBody.fromBody(mergeErasures(event, requireNonNull(source.readBody(row))));
         if (body.textLength() > TextStore.MAX_SHORT_TEXT_BYTES) {
             longBodies.put(position, body);
         }
         return rowWriter.encodeWholeRow(event, body, event.hasSignature() ? row.getSignature() : null);
+    }
+
+    private static byte[] readSummary(StoredEvent stub) {
+        ByteWriter summary = new ByteWriter();
+        stub.getLocalPackedBody().writeText(summary);
+        return summary.toByteArray();
     }
 
     /**

@@ -141,7 +141,7 @@ public enum Table {
     FLOODING_KEYS(0x90, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     DELIVERED_FORKS(0x91, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
 
-    // Change feed and sync: 0x92-0x97
+    // Change feed and sync: 0x92-0x96
     FEED_CURSORS(0x92, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     ROOM_TYPES(0x93, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     TYPING_STAMPS(0x94, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
@@ -215,7 +215,9 @@ public enum Table {
     CITED_UPLOADS(0x9E, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     FILE_GRANTS(0x9F, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
 
-    // Eviction and retention: 0x88-0x8F
+    // Eviction and retention: 0x88-0x8F, 0x97
+    /** A restore advances it to the value of the replaced data, whose chunk keys it then takes. */
+    ARCHIVE_CLOCK(0x97, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     EVICTED_CHUNKS(0x88, Kind.SALVAGED, Restore.SALVAGE, RoomDeletion.PREFIX),
     EVICTION_CURSORS(0x89, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     ERASED_STUBS(0x8A, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.graph.ArchiveClock;
 import org.dunmore.weft.core.graph.ChunkReference;
 import org.dunmore.weft.core.graph.HistoryChunk;
 import org.dunmore.weft.core.store.Table;
@@ -102,6 +103,11 @@ final class ArchiveComparison {
             passDelayMillis = Math.min(2 * passDelayMillis, PASS_INTERVAL_MILLIS);
         } else {
             isVerified = !needsAnotherPass;
+            if (isVerified) {
+                new ArchiveClock(context.store())
+                        .advanceClock(context.scheduler().getWallMillis());
+                context.scheduler().runAfterSync(() -> {});
+            }
             passAlarm.wakeAfter(needsAnotherPass ? 0 : PASS_INTERVAL_MILLIS);
             passDelayMillis = RETRY_MILLIS;
         }

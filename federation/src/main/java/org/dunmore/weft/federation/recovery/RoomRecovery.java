@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,7 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.InviteDecline;
 import org.dunmore.weft.federation.wire.Message.RecoveryMessage;
 import org.dunmore.weft.federation.wire.Message.RoomList;
 import org.dunmore.weft.federation.wire.Message.RoomListRequest;
@@ -66,6 +68,9 @@ public final class RoomRecovery implements RecoveryGate {
     private static final long WAITING_POLL_MILLIS = 20;
     private static final long BACKGROUND_POLL_MILLIS = 500;
     private static final long UNCOMPARED_PEER_POLL_MILLIS = 10_000;
+
+    /** It came with {@link RoomList#DIRECTORY_LOST}. A peer without it may be wiped, and cannot report that. */
+    private static final String DIRECTORY_LOST_FEATURE = InviteDecline.FEATURE;
 
     /** What recovery needs from the rest of the node. */
     public interface Network {
@@ -117,8 +122,11 @@ public final class RoomRecovery implements RecoveryGate {
     private final Map<Peer, PeerComparison> comparisons = new LinkedHashMap<>();
     private final Map<Peer, Long> firstKnownMillis = new HashMap<>();
 
-    /** The peers that have sent a list without {@link RoomList#DIRECTORY_LOST}. */
+    /** The peers that have {@link #DIRECTORY_LOST_FEATURE}, and have sent a list without {@link RoomList#DIRECTORY_LOST}. */
     private final Set<Peer> peersWithDirectory = new HashSet<>();
+
+    /** The peers whose latest list had that value. */
+    private final Set<Peer> peersWithoutDirectory = new LinkedHashSet<>();
 
     private final List<Waiter> waiters = new ArrayList<>();
     private final AuthoredEvents authoredEvents = new AuthoredEvents();
@@ -145,6 +153,7 @@ public final class RoomRecovery implements RecoveryGate {
     /** Until then, a peer that has sent its list may still send the descriptors of servers that the directory lacks. */
     private long directoryDeadlineMillis = Scheduler.DISTANT_PAST;
 
+    private long nextWipedPeerPollMillis = Scheduler.DISTANT_PAST;
     private long lastUpdateMillis;
     private long remainingWaitMillis = MAX_WAIT_MILLIS;
 
@@ -446,8 +455,13 @@ public final class RoomRecovery implements RecoveryGate {
                                 : scheduler.getNow() - requireNonNull(firstKnownMillis.get(peer)));
             case RoomProofRequest request -> lister.sendRoomProof(connection, request.roomId());
             case RoomList page -> {
-                if (page.knownForMillis() != RoomList.DIRECTORY_LOST) {
-                    peersWithDirectory.add(peer);
+                if (page.knownForMillis() == RoomList.DIRECTORY_LOST) {
+                    peersWithoutDirectory.add(peer);
+                } else {
+                    peersWithoutDirectory.remove(peer);
+                    if (!connection.lacksFeature(DIRECTORY_LOST_FEATURE)) {
+                        peersWithDirectory.add(peer);
+                    }
                 }
                 if (page.knownForMillis() > getUptimeMillis() && startedWithoutPeers && !hasAnyList()) {
                     suspectLoss();
@@ -607,6 +621,7 @@ public final class RoomRecovery implements RecoveryGate {
             }
             recordComparedPeers();
             if (!waiting) {
+                pollWipedPeers(now);
                 repeatComparisons(now);
                 finishIfComplete();
             }
@@ -627,6 +642,21 @@ public final class RoomRecovery implements RecoveryGate {
             }
         });
         uncomparedPeers.saveIfDue();
+    }
+
+    /** Only a later list shows that a wiped seed has regained its directory. */
+    private void pollWipedPeers(long now) {
+        if (!lostDirectory.isLost() || peersWithoutDirectory.isEmpty()) {
+            return;
+        }
+        if (now >= nextWipedPeerPollMillis) {
+            nextWipedPeerPollMillis = now + UNCOMPARED_PEER_POLL_MILLIS;
+            for (Peer peer : peersWithoutDirectory) {
+                network.requestConnection(peer, false);
+                openComparison(peer).requestList();
+            }
+        }
+        alarm.wakeAt(nextWipedPeerPollMillis);
     }
 
     /**

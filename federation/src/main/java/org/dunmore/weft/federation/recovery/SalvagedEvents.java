@@ -13,6 +13,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.ArchiveClock;
 import org.dunmore.weft.core.graph.LogSalvage;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.Room;
@@ -54,13 +55,20 @@ public final class SalvagedEvents {
                 (_, value) -> certificates.add(ServerCertificate.readTrusted(new ByteReader(value))));
         CitationSalvage citations = new CitationSalvage(source);
         source.copyPrefix(Table.SALVAGED_EXPIRIES.createKey(), target);
+        long sourceMillis = new ArchiveClock(source).getMillis();
+        ArchiveClock clock = new ArchiveClock(target);
+        boolean hasNewerKeys = sourceMillis >= clock.getMillis();
+        if (sourceMillis > clock.getMillis()) {
+            clock.advanceClock(sourceMillis);
+        }
         long[] eventCount = {0};
         LogSalvage.forEachRoom(source, certificates, log -> {
             RoomId roomId = log.findRoomId();
             RoomId storedId = roomId != null ? roomId : log.createSubstituteRoomId();
             Room holder = holders.findRoom(storedId);
-            if (holder != null) {
-                log.salvageStubs(holder);
+            if (holder != null && log.salvageStubs(holder, hasNewerKeys)) {
+                // The chunks of the server log end at cut points. The next start derives this table from them again.
+                target.listKeys(Table.ROOM_ARCHIVE.createKey()).forEach(target::delete);
             }
             eventCount[0] += salvageRoom(log, storedId, holder, chunk -> {
                 appendChunk(target, storedId, chunk);

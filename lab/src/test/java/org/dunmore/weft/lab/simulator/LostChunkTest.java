@@ -9,7 +9,8 @@ import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stub whose chunk no archive has replaces no readable event, and causes no endless transfer. */
 @Tag("slow")
@@ -37,11 +38,7 @@ class LostChunkTest extends EvictionFixture {
         fixture.redactEvent(0, fixture.getRoom(0).getEvent(300).getId());
         simulation.runFor(120_000);
         evictHistory(0);
-        for (int index : new int[] {ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX}) {
-            fixture.restartServer(index, SimulatedServer::wipeDisk);
-            restartServer(0);
-            simulation.runFor(300_000);
-        }
+        repairBothArchives();
 
         assertRestoreKeepsAllEventsReadable(backup);
         assertThat(fixture.getRoom(0).getEvent(300).getErasureProof()).isNotNull();
@@ -50,15 +47,34 @@ class LostChunkTest extends EvictionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a member returns only the last signature of each run, and a stub needs its own",
-            withExceptions = AssertionError.class)
     void restoreKeepsHistoryThatAWipeHasReturnedFromAMember() {
         SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
         fixture.restartServer(0, SimulatedServer::wipeDisk);
         simulation.runFor(180_000);
         fixture.awaitConvergence(0, 1);
         killArchives();
+
+        assertRestoreKeepsAllEventsReadable(backup);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreKeepsReturnedHistoryOfTwoServersThatExceedsOnePack(boolean evictsAgain) {
+        for (int round = 0; round < 40; round++) {
+            simulation.awaitResult(fixture.getUser(round % 2).sendMessages(fixture.roomId(), 250, 20));
+            fixture.awaitConvergence(0, 1);
+        }
+        evictHistory(0);
+        SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        simulation.runFor(180_000);
+        fixture.awaitConvergence(0, 1);
+        if (evictsAgain) {
+            evictHistory(0);
+            repairBothArchives();
+        } else {
+            killArchives();
+        }
 
         assertRestoreKeepsAllEventsReadable(backup);
     }
@@ -102,6 +118,14 @@ class LostChunkTest extends EvictionFixture {
         assertThat(countStubs(0) < stubCount ? 0 : countBytesFromMember() - startBytes)
                 .as("bytes from the member in an idle hour that restored no stub")
                 .isLessThan(1 << 20);
+    }
+
+    private void repairBothArchives() {
+        for (int index : new int[] {ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX}) {
+            fixture.restartServer(index, SimulatedServer::wipeDisk);
+            restartServer(0);
+            simulation.runFor(300_000);
+        }
     }
 
     private long countBytesFromMember() {

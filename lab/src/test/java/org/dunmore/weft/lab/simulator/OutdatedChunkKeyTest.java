@@ -7,15 +7,11 @@ import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup is restored over older data, whose chunks the repaired archives lack. */
 @Tag("slow")
 class OutdatedChunkKeyTest extends EvictionFixture {
     @Test
-    @ExpectedToFail(
-            value = "a restore takes the chunk keys of the replaced data even if those are older",
-            withExceptions = AssertionError.class)
     void restoreOverOlderDataKeepsTheKeysOfTheBackup() {
         startFederation(ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX);
         createEvictedHistory();

@@ -11,7 +11,6 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The server east and its only seed south are wiped, and no other server has known east. */
@@ -20,19 +19,16 @@ class RecoveredSeedTest extends FederationFixture {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(20);
 
     @Test
-    @ExpectedToFail(
-            value = "a seed that has answered without its directory is not asked again",
-            withExceptions = AssertionError.class)
     void waitEndsOnceTheSeedHasRecovered() throws Exception {
         addSouth();
         federation.stopServer("north");
+        // No other server can dial north unless it publishes an address.
+        federation.editConfig("north", "addresses = []", "addresses = [\"" + getAddress("north") + "\"]");
         federation.addServer("east");
         federation.registerUser("east", "amina");
         destroyData("east");
         destroyData("south");
-        String address = HostAndPort.format(ServerConfig.load(federation.getConfigFile("south"))
-                .federation()
-                .listen());
+        String address = getAddress("south");
         Path file = federation.getConfigFile("east");
         Files.writeString(
                 file, Files.readString(file).replaceFirst("(?m)^seeds = .*", "seeds = [\"" + address + "\"]"));
@@ -48,7 +44,15 @@ class RecoveredSeedTest extends FederationFixture {
             Thread.sleep(200);
         }
 
-        assertThat(isRecovering("east")).as("recovering").isFalse();
+        assertThat(isRecovering("east"))
+                .as("recovering, with the status %s", getStatus("east"))
+                .isFalse();
+    }
+
+    private String getAddress(String serverName) {
+        return HostAndPort.format(ServerConfig.load(federation.getConfigFile(serverName))
+                .federation()
+                .listen());
     }
 
     private boolean isRecovering(String serverName) {
