@@ -9,7 +9,7 @@ STAGE_TIMEOUT_SECONDS=$(($(nproc) < 8 ? 3600 : 1800))
 OUTPUT_DIRECTORY=build/test
 MIN_NODE_VERSION=20.12
 # Required by matrix-js-sdk.
-MIN_INTEROP_NODE_VERSION=22
+MIN_SDK_NODE_VERSION=22
 NODE_PREFIX=$PWD/build/node
 # A stage can keep about four cores busy, but spends much of its time in waits.
 MAX_PARALLEL_STAGES=$(($(nproc) / 4 + 3))
@@ -38,9 +38,9 @@ find_skip_reason() {
     shell) find_missing_programs shellcheck ;;
     rebuild) if ((EUID == 0)); then find_missing_programs strace mkfs.ext4; else echo "mounts need root"; fi ;;
     checker | docs) find_node_problem "$MIN_NODE_VERSION" ;;
-    interop)
+    interop | web)
       if ((EUID == 0)); then
-        PATH=$NODE_PREFIX/bin:$PATH find_node_problem "$MIN_INTEROP_NODE_VERSION"
+        PATH=$NODE_PREFIX/bin:$PATH find_node_problem "$MIN_SDK_NODE_VERSION"
       else
         echo "network namespaces need root"
       fi
@@ -65,7 +65,7 @@ install_ntfy() {
   fi
 }
 
-# Only the stage interop uses this Node.js, so the others still test MIN_NODE_VERSION where the machine has that.
+# Only the stages with matrix-js-sdk use this Node.js, so the others still test MIN_NODE_VERSION where the machine has that.
 install_node() {
   if [[ -n $(find_skip_reason interop) ]] && command -v micromamba >/dev/null; then
     micromamba create --quiet --yes --prefix "$NODE_PREFIX" --channel conda-forge nodejs=24
@@ -92,7 +92,7 @@ run_stage() {
     shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh ;;
     java | cluster | multi-host | operations | full-disk | rebuild) "scripts/test-$1.sh" ;;
     scenario-*) ./weft scenario run "scenarios/ci/${1#scenario-}.json" --report "$OUTPUT_DIRECTORY/$1.json" ;;
-    interop) cd interop && PATH=$NODE_PREFIX/bin:$PATH npm test ;;
+    interop | web) cd "$1" && PATH=$NODE_PREFIX/bin:$PATH npm test ;;
     *) cd "$1" && npm test ;;
   esac
 }
