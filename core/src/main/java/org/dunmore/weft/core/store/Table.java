@@ -202,7 +202,7 @@ public enum Table {
     OWN_RECEIPTS(0xF7, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.LISTENER),
     READ_GAPS(0xFE, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
 
-    // Media: 0x80-0x87, 0x9E-0x9F
+    // Media: 0x80-0x87, 0x9D-0x9F
     MEDIA_CITATIONS(0x80, Kind.SALVAGED, Restore.SALVAGE, RoomDeletion.SCAN),
     MEDIA_DELETIONS(0x81, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     MEDIA_UPLOADS(0x82, Kind.PRIMARY, Restore.MERGE, RoomDeletion.KEEP),
@@ -214,6 +214,7 @@ public enum Table {
     VERIFIED_FORWARDS(0x87, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     CITED_UPLOADS(0x9E, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     FILE_GRANTS(0x9F, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
+    FILE_GRANTEES(0x9D, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
 
     // Eviction and retention: 0x88-0x8F, 0x97
     /** A restore advances it to the value of the replaced data, whose chunk keys it then takes. */
@@ -260,7 +261,7 @@ public enum Table {
     LAST_CONTACTS(0xF9, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     ABSENCE_DURATIONS(0xFB, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
 
-    // Disk repair: 0x98-0x9D
+    // Disk repair: 0x98-0x9C
     DAMAGE_REPORTS(0x98, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
     SALVAGED_EVENTS(0x99, Kind.SALVAGED, Restore.SALVAGE, RoomDeletion.KEEP),
     WITHHELD_ROWS(0x9B, Kind.PRIMARY, Restore.SERVER_LOG, RoomDeletion.KEEP),

@@ -17,6 +17,7 @@ import org.dunmore.weft.federation.wire.MediaMessage.RangeRequest;
 import org.dunmore.weft.federation.wire.MediaMessage.Reference;
 import org.dunmore.weft.federation.wire.MediaMessage.Reply;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MediaId;
 import org.jspecify.annotations.Nullable;
 
 /** This server's media requests on one connection. A timeout or a disconnect completes a request as unavailable. */
@@ -105,6 +106,10 @@ final class MediaLink {
 
     CompletableFuture<Reply> queryRemoval(RoomId roomId, String serverName, int hopLimit) {
         return sendRequest(id -> new MediaMessage.RemovalQuery(id, roomId, serverName, hopLimit));
+    }
+
+    CompletableFuture<Reply> revokeGrant(MediaId mediaId) {
+        return sendRequest(id -> new MediaMessage.GrantRevocation(id, mediaId));
     }
 
     /** The range takes {@code length} bytes of the window until {@link #releaseBytes}. */

@@ -34,6 +34,7 @@ final class MediaResponder implements Connection.StreamWorker {
     private final MediaContext context;
     private final MediaFetcher fetcher;
     private final UncitedFetcher uncitedFetcher;
+    private final GrantRevocations revocations;
     private final PathSearches pathSearches;
     private final RemovalChecks removalChecks;
     private final Connection connection;
@@ -52,6 +53,7 @@ final class MediaResponder implements Connection.StreamWorker {
             MediaContext context,
             MediaFetcher fetcher,
             UncitedFetcher uncitedFetcher,
+            GrantRevocations revocations,
             PathSearches pathSearches,
             RemovalChecks removalChecks,
             Connection connection,
@@ -59,6 +61,7 @@ final class MediaResponder implements Connection.StreamWorker {
         this.context = context;
         this.fetcher = fetcher;
         this.uncitedFetcher = uncitedFetcher;
+        this.revocations = revocations;
         this.pathSearches = pathSearches;
         this.removalChecks = removalChecks;
         this.connection = connection;
@@ -104,7 +107,7 @@ final class MediaResponder implements Connection.StreamWorker {
             Status status = uncitedFiles.getUploadStatus(id);
             if (status == Status.AVAILABLE) {
                 // The server log can still return a missing upload.
-                readFile(request, () -> sendStatus(request, Status.PENDING));
+                grantUpload(request, () -> sendStatus(request, Status.PENDING));
                 return REQUEST_COST;
             }
             if (reference.equals(MediaMessage.Reference.createUncited(id))) {
@@ -160,7 +163,7 @@ final class MediaResponder implements Connection.StreamWorker {
                 ? () -> sendStatus(request, Status.UNAVAILABLE)
                 : () -> handleMissingFile(request, citation);
         if (uncitedFiles.getUploadStatus(id) == Status.AVAILABLE) {
-            readFile(request, missingFileHandler);
+            grantUpload(request, missingFileHandler);
         } else if (uncitedFiles.findGrantor(id) == null) {
             missingFileHandler.run();
         } else if (request instanceof RangeRequest) {
@@ -180,6 +183,13 @@ final class MediaResponder implements Connection.StreamWorker {
                         }
                     });
         }
+    }
+
+    private void grantUpload(Request request, Runnable missingFileHandler) {
+        if (!(request instanceof RangeRequest)) {
+            revocations.recordGrantee(request.reference().mediaId(), connection.getPeer().getName());
+        }
+        readFile(request, missingFileHandler);
     }
 
     private void answerRequest(Request request, @Nullable Citation citation) {

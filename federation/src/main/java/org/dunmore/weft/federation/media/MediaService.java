@@ -55,6 +55,7 @@ public final class MediaService {
     private final MediaFetcher fetcher;
     private final UncitedFetcher uncitedFetcher;
     private final UncitedFiles uncitedFiles;
+    private final GrantRevocations revocations;
     private final InviteAvatars inviteAvatars;
     private final PathSearches pathSearches;
     private final RemovalChecks removalChecks;
@@ -90,6 +91,8 @@ public final class MediaService {
         fetcher = new MediaFetcher(context, pathSearches);
         uncitedFiles = context.rights().getUncitedFiles();
         uncitedFetcher = new UncitedFetcher(context, pathSearches);
+        revocations = new GrantRevocations(context);
+        uncitedFiles.setEndListener(revocations::revokeGrants);
         inviteAvatars = new InviteAvatars(context, index, inviteFinder);
         removalChecks = new RemovalChecks(context);
         forwardVerifier = new ForwardVerifier(context, index, fetcher);
@@ -316,6 +319,10 @@ public final class MediaService {
                         : reply.bytes().length / UNREQUESTED_BYTES_PER_COST;
             case MediaMessage.RemovalQuery query ->
                 MANIFEST_REQUEST_COST + removalChecks.handleQuery(connection, query);
+            case MediaMessage.GrantRevocation revocation -> {
+                uncitedFetcher.handleRevocation(connection, revocation);
+                yield MANIFEST_REQUEST_COST;
+            }
             case MediaMessage.Request request -> {
                 responders.computeIfAbsent(connection, this::createResponder).enqueueRequest(request);
                 yield request instanceof MediaMessage.RangeRequest ? 0 : MANIFEST_REQUEST_COST;
@@ -337,7 +344,7 @@ public final class MediaService {
                                 : Math.ceilDiv(
                                         SHARED_REPETITION_RATE,
                                         context.peers().getSites().getOwnSiteSize())));
-        return new MediaResponder(context, fetcher, uncitedFetcher, pathSearches, removalChecks, connection, budget);
+        return new MediaResponder(context, fetcher, uncitedFetcher, revocations, pathSearches, removalChecks, connection, budget);
     }
 
     private void addCitations(Room room, StoredEvent event, Predicate<Citation> isIndexed) {
@@ -434,6 +441,7 @@ public final class MediaService {
             deferredDeletions.remove(id);
             CompletableFuture<?> deletion = completedFuture(null);
             if (!isCited) {
+                revocations.revokeGrants(id);
                 deletion = context.files().deleteFile(id);
             } else if (endsRetention) {
                 deletion = context.files()

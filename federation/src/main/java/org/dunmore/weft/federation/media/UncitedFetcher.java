@@ -10,6 +10,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MediaMessage;
 
 /** Fetches the files that users name by their ID alone, and keeps the right to their cached copies current (see {@link UncitedFiles}). */
@@ -34,7 +35,7 @@ final class UncitedFetcher {
                 MediaFetcher.MAX_FETCH_COUNT,
                 MediaFetcher.USER_DEMAND_MILLIS,
                 this::recordGrant,
-                this::revokeGrant);
+                target -> revokeGrant(target.reference().mediaId(), target.sourceName()));
     }
 
     /** Completes as {@link MediaFetcher#fetchFile} does. {@code origin} is the server in the file's URI. */
@@ -62,14 +63,22 @@ final class UncitedFetcher {
                 .handle((_, _) -> uncitedFiles.findGrantor(id) != null);
     }
 
+    /** Without an acknowledgement, as on a full disk, the sender repeats {@code revocation}. */
+    void handleRevocation(Connection connection, MediaMessage.GrantRevocation revocation) {
+        if (context.peers().isStorageAvailable()) {
+            revokeGrant(revocation.mediaId(), connection.getPeer().getName());
+            MediaMessage reply = new MediaMessage.Reply(revocation.requestId(), MediaMessage.Status.AVAILABLE, 0, new byte[0]);
+            context.node().scheduler().runAfterSync(() -> connection.sendMessage(new Message.Media(reply)));
+        }
+    }
+
     private void recordGrant(DirectFetcher.Target target) {
         uncitedFiles.recordGrant(target.reference().mediaId(), target.sourceName());
     }
 
     /** No erasure would reach the cached copy, because no stored event cites it. */
-    private void revokeGrant(DirectFetcher.Target target) {
-        MediaId id = target.reference().mediaId();
-        if (target.sourceName().equals(uncitedFiles.findGrantor(id))
+    private void revokeGrant(MediaId id, String sourceName) {
+        if (sourceName.equals(uncitedFiles.findGrantor(id))
                 && context.files().findUploader(id) == null) {
             uncitedFiles.revokeGrant(id);
             var _ = context.files().deleteFile(id);

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage.Status;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class UncitedFiles {
     private final Predicate<Citation> isShown;
     private Predicate<MediaId> mayLackCitations = _ -> false;
     private BooleanSupplier isCatchingUp = () -> true;
+    private Consumer<MediaId> endListener = _ -> {};
 
     UncitedFiles(KeyValueStore store, CitationIndex index, MediaFiles files, Predicate<Citation> isShown) {
         this.store = store;
@@ -41,6 +43,11 @@ final class UncitedFiles {
     void setRecoveryCheck(Predicate<MediaId> check, BooleanSupplier catchUpCheck) {
         mayLackCitations = check;
         isCatchingUp = catchUpCheck;
+    }
+
+    /** Sets the callback for each upload whose right by its ID ends for good. */
+    void setEndListener(Consumer<MediaId> listener) {
+        endListener = listener;
     }
 
     /** Returns whether the file is a local user's upload that, as far as this disk knows, no event has ever cited. */
@@ -86,7 +93,11 @@ final class UncitedFiles {
         byte[] key = createKey(Table.CITED_UPLOADS, id);
         byte[] usage = store.get(key);
         if (isUpload(id) && (usage == null || (!isEncrypted && !Arrays.equals(usage, CITED_IN_CLEARTEXT)))) {
-            store.put(key, isEncrypted ? CITED_BY_ENCRYPTED_EVENTS : CITED_IN_CLEARTEXT);
+            if (isEncrypted) {
+                store.put(key, CITED_BY_ENCRYPTED_EVENTS);
+            } else {
+                endRight(id);
+            }
         }
         revokeGrant(id);
     }
@@ -94,6 +105,7 @@ final class UncitedFiles {
     /** Ends the right to an upload by its ID for good, as a cleartext citation does. */
     void endRight(MediaId id) {
         store.put(createKey(Table.CITED_UPLOADS, id), CITED_IN_CLEARTEXT);
+        endListener.accept(id);
     }
 
     /** Records that the file was supplied for its ID. The redaction of a citation would not reach a grant, so a cited file gets none. */

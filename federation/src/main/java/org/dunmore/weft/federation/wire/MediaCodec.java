@@ -20,6 +20,8 @@ final class MediaCodec {
                 m.roomId().write(out.writeByte(67).writeVarint(m.requestId()));
                 out.writeString(m.serverName()).writeVarint(m.hopLimit());
             }
+            case MediaMessage.GrantRevocation m ->
+                out.writeByte(69).writeVarint(m.requestId()).writeBytes(m.mediaId().toBytes());
             case MediaMessage.Reply m -> {
                 MessageCodec.writeEnum(m.status(), out.writeByte(66).writeVarint(m.requestId()));
                 out.writeVarint(m.progress()).writeSizedBytes(m.bytes());
@@ -56,6 +58,7 @@ final class MediaCodec {
             case 68 ->
                 new MediaMessage.PathQuery(
                         requestId, readReference(in), in.readVarint(MediaMessage.PathQuery.MAX_HOP_LIMIT, "hop limit"));
+            case 69 -> new MediaMessage.GrantRevocation(requestId, MediaId.read(in));
             default -> throw new IllegalArgumentException("type " + type + " is not a media message");
         };
     }

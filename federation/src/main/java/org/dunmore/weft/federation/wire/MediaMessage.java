@@ -50,6 +50,9 @@ public sealed interface MediaMessage {
         public static final int MAX_HOP_LIMIT = 4;
     }
 
+    /** The uploader's server ends the right to a file by its ID. An available {@link Reply} acknowledges it. */
+    record GrantRevocation(int requestId, MediaId mediaId) implements MediaMessage {}
+
     /**
      * The answer to a request.
      *

@@ -343,7 +343,7 @@ public final class MessageCodec {
             case 70 ->
                 new Message.NearMembersQuery(
                         RoomId.read(in), in.readVarint(), in.readString(Identifiers.MAX_BYTES, "user ID length"));
-            case 64, 65, 66, 67, 68 -> new Message.Media(MediaCodec.decode(type, in));
+            case 64, 65, 66, 67, 68, 69 -> new Message.Media(MediaCodec.decode(type, in));
             case 220, 221, 222, 223, 224 -> ArchiveCodec.decode(type, in);
             case 88, 89, 90, 91, 92, 93, 94, 95, 96 -> new Message.ServerLog(LogCodec.decode(type, in));
             case 176, 177, 178, 179, 180, 181, 182, 183, 184 -> new Message.Mailbox(MailboxCodec.decode(type, in));

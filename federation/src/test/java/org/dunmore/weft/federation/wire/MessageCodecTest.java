@@ -191,6 +191,12 @@ class MessageCodecTest {
     }
 
     @Test
+    void roundTripsAGrantRevocation() {
+        Message message = new Message.Media(new MediaMessage.GrantRevocation(5, file.mediaId()));
+        assertThat(MessageCodec.decode(MessageCodec.encode(message))).isEqualTo(message);
+    }
+
+    @Test
     void skipsMessagesAndFieldsOfLaterVersions() {
         assertThat(MessageCodec.decode(new byte[] {(byte) 250, 1, 2, 3})).isEqualTo(new Unknown(250));
         for (Message message : messages) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The end of the right to a file by its ID, and the availability of such a file during faults. */
@@ -131,9 +132,6 @@ class FileRightByIdTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the origin reports the redaction only in its reply to a request for the file",
-            withExceptions = AssertionError.class)
     void serverWithoutTheCitationServesNoRedactedFileInALaterSplit() throws Exception {
         JsonClient bob = addSouth();
         String uri = uploadFile(alice, CONTENT);
@@ -151,6 +149,43 @@ class FileRightByIdTest extends FederationFixture {
         assertThat(downloadFile(bob, uri + "?timeout_ms=100").statusCode())
                 .as("download status of the redacted file")
                 .isNotEqualTo(200);
+    }
+
+    @Test
+    void erasureOfAnEncryptedCitationDeletesACopyAfterRestartsOfBothServers() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        String privatePath = "/rooms/" + TrainingRun.createRoom(alice, "private");
+        String eventId = alice.sendRequest(
+                        "PUT",
+                        privatePath + "/send/m.room.encrypted/1",
+                        Map.of("org.dunmore.weft.files", List.of(Map.of("url", uri))))
+                .get("event_id")
+                .stringValue();
+        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(200);
+        Path copy = directory.resolve("south/data/media/cache/" + uri.substring(uri.lastIndexOf('/') + 1));
+        federation.stopServer("south");
+        alice.sendRequest("PUT", privatePath + "/redact/" + eventId + "/1", Map.of());
+        waitUntil(() -> assertDoesNotThrow(() -> downloadFile(alice, uri)).statusCode() == 404);
+        federation.stopServer("north");
+        assertThat(copy).exists();
+
+        federation.startServer("north");
+        federation.startServer("south");
+
+        waitUntil(() -> Files.notExists(copy));
+    }
+
+    /** A server of release 0.4.0 asks for no file by its ID, and neither does this release if the URI names itself. */
+    @Test
+    @ExpectedToFail(value = "no event cites an app's encrypted attachment", withExceptions = AssertionError.class)
+    void serverThatFetchesOnlyCitedFilesGetsAnAppsEncryptedAttachment() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        sendEncryptedEvent(Map.of("ciphertext", "AwgA"));
+        awaitEqualRooms();
+
+        assertThat(downloadFile(bob, uri.replace("north", "south")).statusCode()).isEqualTo(200);
     }
 
     /** Repeats the download for at least 20 s, or until it succeeds, and returns the last status. */
