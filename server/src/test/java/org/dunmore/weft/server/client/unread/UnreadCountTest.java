@@ -16,6 +16,10 @@ import org.dunmore.weft.server.client.render.Viewer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnreadCountTest extends TwoServerRoom {
@@ -31,6 +35,27 @@ class UnreadCountTest extends TwoServerRoom {
         assertUnreadCount(2000);
         alice.sendText(room, "own");
         assertUnreadCount(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each text is copied and searched for names", withExceptions = AssertionError.class)
+    void countOfRemotePlainMessagesReadsNoText() {
+        String text = "word ".repeat(1000);
+        int messageCount = MessageBlock.CAPACITY;
+        for (int index = 0; index < messageCount; index++) {
+            bob.sendText(room, text);
+        }
+        healServers();
+        Room stored = west.getRoom(room);
+        RoomReader reader = west.api.getServices().openReader(new Viewer(alice.id(), "DEVICE", ""), stored);
+        MessageIndex messages = new MessageIndex(new MemoryStore(), MessageIndex.createCache(), reader.view(), Identifiers.getServerName(alice.id()));
+        UnreadCount count = new UnreadCount(reader, messages, stored.getLength(), null);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        while (!count.countSlice(reader, messages, System.nanoTime() + 1_000_000_000)) {}
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan((long) messageCount * text.length() / 2);
     }
 
     @Test
