@@ -8,13 +8,13 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
 
 /**
@@ -45,11 +45,15 @@ final class GrantRevocations {
         store = context.node().store();
         alarm = new Alarm(context.node().scheduler(), this::sendRevocations);
         byte[] prefix = startKey(REVOCATION_ROW).toByteArray();
-        store.listKeys(prefix).forEach(key -> addPendingName(readSuffix(key, prefix).readTrustedString()));
+        store.listKeys(prefix)
+                .forEach(key -> addPendingName(readSuffix(key, prefix).readTrustedString()));
     }
 
     void recordGrantee(MediaId id, String serverName) {
-        byte[] key = startKey(GRANTEE_ROW).writeBytes(id.toBytes()).writeString(serverName).toByteArray();
+        byte[] key = startKey(GRANTEE_ROW)
+                .writeBytes(id.toBytes())
+                .writeString(serverName)
+                .toByteArray();
         if (context.peers().isStorageAvailable() && store.get(key) == null) {
             store.put(key, new byte[0]);
         }
@@ -61,7 +65,12 @@ final class GrantRevocations {
         for (byte[] key : store.listKeys(prefix)) {
             String serverName = readSuffix(key, prefix).readTrustedString();
             store.delete(key);
-            store.put(startKey(REVOCATION_ROW).writeString(serverName).writeBytes(id.toBytes()).toByteArray(), new byte[0]);
+            store.put(
+                    startKey(REVOCATION_ROW)
+                            .writeString(serverName)
+                            .writeBytes(id.toBytes())
+                            .toByteArray(),
+                    new byte[0]);
             addPendingName(serverName);
         }
     }

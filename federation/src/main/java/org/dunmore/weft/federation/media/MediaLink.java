@@ -12,12 +12,12 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.MediaMessage.RangeRequest;
 import org.dunmore.weft.federation.wire.MediaMessage.Reference;
 import org.dunmore.weft.federation.wire.MediaMessage.Reply;
 import org.dunmore.weft.federation.wire.Message;
-import org.dunmore.weft.federation.wire.MediaId;
 import org.jspecify.annotations.Nullable;
 
 /** This server's media requests on one connection. A timeout or a disconnect completes a request as unavailable. */

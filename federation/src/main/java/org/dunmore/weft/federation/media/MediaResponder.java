@@ -187,7 +187,8 @@ final class MediaResponder implements Connection.StreamWorker {
 
     private void grantUpload(Request request, Runnable missingFileHandler) {
         if (!(request instanceof RangeRequest)) {
-            revocations.recordGrantee(request.reference().mediaId(), connection.getPeer().getName());
+            revocations.recordGrantee(
+                    request.reference().mediaId(), connection.getPeer().getName());
         }
         readFile(request, missingFileHandler);
     }

@@ -344,7 +344,8 @@ public final class MediaService {
                                 : Math.ceilDiv(
                                         SHARED_REPETITION_RATE,
                                         context.peers().getSites().getOwnSiteSize())));
-        return new MediaResponder(context, fetcher, uncitedFetcher, revocations, pathSearches, removalChecks, connection, budget);
+        return new MediaResponder(
+                context, fetcher, uncitedFetcher, revocations, pathSearches, removalChecks, connection, budget);
     }
 
     private void addCitations(Room room, StoredEvent event, Predicate<Citation> isIndexed) {

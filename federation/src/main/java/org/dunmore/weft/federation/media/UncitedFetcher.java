@@ -10,8 +10,8 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.wire.MediaId;
-import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MediaMessage;
+import org.dunmore.weft.federation.wire.Message;
 
 /** Fetches the files that users name by their ID alone, and keeps the right to their cached copies current (see {@link UncitedFiles}). */
 final class UncitedFetcher {
@@ -67,7 +67,8 @@ final class UncitedFetcher {
     void handleRevocation(Connection connection, MediaMessage.GrantRevocation revocation) {
         if (context.peers().isStorageAvailable()) {
             revokeGrant(revocation.mediaId(), connection.getPeer().getName());
-            MediaMessage reply = new MediaMessage.Reply(revocation.requestId(), MediaMessage.Status.AVAILABLE, 0, new byte[0]);
+            MediaMessage reply =
+                    new MediaMessage.Reply(revocation.requestId(), MediaMessage.Status.AVAILABLE, 0, new byte[0]);
             context.node().scheduler().runAfterSync(() -> connection.sendMessage(new Message.Media(reply)));
         }
     }
@@ -78,8 +79,7 @@ final class UncitedFetcher {
 
     /** No erasure would reach the cached copy, because no stored event cites it. */
     private void revokeGrant(MediaId id, String sourceName) {
-        if (sourceName.equals(uncitedFiles.findGrantor(id))
-                && context.files().findUploader(id) == null) {
+        if (sourceName.equals(uncitedFiles.findGrantor(id)) && context.files().findUploader(id) == null) {
             uncitedFiles.revokeGrant(id);
             var _ = context.files().deleteFile(id);
         }

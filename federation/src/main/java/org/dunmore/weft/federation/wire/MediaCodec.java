@@ -21,7 +21,9 @@ final class MediaCodec {
                 out.writeString(m.serverName()).writeVarint(m.hopLimit());
             }
             case MediaMessage.GrantRevocation m ->
-                out.writeByte(69).writeVarint(m.requestId()).writeBytes(m.mediaId().toBytes());
+                out.writeByte(69)
+                        .writeVarint(m.requestId())
+                        .writeBytes(m.mediaId().toBytes());
             case MediaMessage.Reply m -> {
                 MessageCodec.writeEnum(m.status(), out.writeByte(66).writeVarint(m.requestId()));
                 out.writeVarint(m.progress()).writeSizedBytes(m.bytes());

@@ -8,11 +8,11 @@ import static org.dunmore.weft.server.cli.MediaTest.uploadFile;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The end of the right to a file by its ID, and the availability of such a file during faults. */
@@ -185,7 +185,8 @@ class FileRightByIdTest extends FederationFixture {
         sendEncryptedEvent(Map.of("ciphertext", "AwgA"));
         awaitEqualRooms();
 
-        assertThat(downloadFile(bob, uri.replace("north", "south")).statusCode()).isEqualTo(200);
+        assertThat(downloadFile(bob, uri.replace("north", "south")).statusCode())
+                .isEqualTo(200);
     }
 
     /** Repeats the download for at least 20 s, or until it succeeds, and returns the last status. */

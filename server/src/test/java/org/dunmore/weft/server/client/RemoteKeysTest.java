@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class RemoteKeysTest {
@@ -277,9 +276,6 @@ class RemoteKeysTest {
 
     /** matrix-sdk-crypto stops querying a server that is in {@code failures}, unless the response has one of its users. */
     @Test
-    @ExpectedToFail(
-            value = "failures can name only a server, and without it the SDK delays each send for the unknown user",
-            withExceptions = AssertionError.class)
     void unconfirmedUserBlocksNoKnownUserOfTheirServerInASplit() {
         amal.queryKeys(bo.user.id);
         mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
@@ -289,6 +285,17 @@ class RemoteKeysTest {
         assertThat(response.get("failures").has("b.test")
                         && response.get("device_keys").isEmpty())
                 .isFalse();
+    }
+
+    @Test
+    void unconfirmedUserGetsNoEmptyListAfterADataLoss() {
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+        ApiFixture.runOnLoop(() -> server.gateway.mayRowsReturn = true);
+
+        JsonNode response = amal.queryKeys(bo.user.id);
+
+        assertThat(response.get("device_keys")).isEmpty();
+        assertThat(response.get("failures").propertyNames()).containsExactly("b.test");
     }
 
     @Test

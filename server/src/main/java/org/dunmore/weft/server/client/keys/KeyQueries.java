@@ -25,7 +25,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Answers {@code /keys/query} and {@code /keys/claim}. A client skips every user of a server in {@code failures}, so that names
- * a server only if it is unreachable and a user's keys are unknown. Unknown keys are never an empty list.
+ * a server only if it is unreachable and a user's keys are unknown. Such a user also gets an empty list, because matrix-sdk-crypto would
+ * otherwise query no user of that server for up to 15 minutes. The arrival of the record is reported as a change.
  */
 final class KeyQueries {
     private static final int MAX_USERS_PER_REQUEST = 10_000;
@@ -113,17 +114,22 @@ final class KeyQueries {
                     totalBytes.addAndGet(byteCount);
                     Availability availability = availabilities.getOrDefault(serverName, Availability.REACHABLE);
                     // An earlier release stores no keys.
-                    if (keys != null
+                    boolean isKnown = keys != null
                             || remoteKeys.isKeyless(userId)
                             || availability == Availability.REACHABLE
-                            || availability == Availability.UNSUPPORTED) {
+                            || availability == Availability.UNSUPPORTED;
+                    // After a data loss, an empty list could delete the devices that the client has from a lost record.
+                    if (isKnown
+                            || (availability == Availability.UNREACHABLE
+                                    && !context.gateway().getServerLog().mayRowsReturn())) {
                         addUserKeys(
                                 response,
                                 session.userId(),
                                 userId,
                                 deviceIds,
                                 keys != null ? keys : new UserKeys(JsonFields.createObject()));
-                    } else {
+                    }
+                    if (!isKnown) {
                         addFailure(response, userId);
                     }
                 }))

@@ -2,9 +2,13 @@ package org.dunmore.weft.server.client.unread;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.fixture.SyncClient;
 import org.dunmore.weft.server.client.fixture.TestServer;
@@ -16,10 +20,6 @@ import org.dunmore.weft.server.client.render.Viewer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
-import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.store.MemoryStore;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnreadCountTest extends TwoServerRoom {
@@ -48,14 +48,16 @@ class UnreadCountTest extends TwoServerRoom {
         healServers();
         Room stored = west.getRoom(room);
         RoomReader reader = west.api.getServices().openReader(new Viewer(alice.id(), "DEVICE", ""), stored);
-        MessageIndex messages = new MessageIndex(new MemoryStore(), MessageIndex.createCache(), reader.view(), Identifiers.getServerName(alice.id()));
+        MessageIndex messages = new MessageIndex(
+                new MemoryStore(), MessageIndex.createCache(), reader.view(), Identifiers.getServerName(alice.id()));
         UnreadCount count = new UnreadCount(reader, messages, stored.getLength(), null);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
         while (!count.countSlice(reader, messages, System.nanoTime() + 1_000_000_000)) {}
 
-        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan((long) messageCount * text.length() / 2);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+                .isLessThan((long) messageCount * text.length() / 2);
     }
 
     @Test
