@@ -1,0 +1,83 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { assertKnownFailure, clickButton, waitUntil } from "./fixture.js";
+import { findMessage, findRow, pages, searchText, sendText, waitForReceiptDelay } from "./pages.js";
+
+const readStorage = (page) => page.evaluate(() => JSON.stringify(localStorage));
+
+/** Waits until the page has applied the sync responses up to an invite that `inviter` sends now. */
+async function waitForSync(page, inviter, user) {
+  await inviter.callApi("POST", "/createRoom", { invite: [user.id] });
+  await page.getByRole("button", { name: "Accept" }).waitFor();
+}
+
+test("expected to fail: the first sync deletes the cached text of a message that was removed beyond a split", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 1);
+  const roomId = await writer.createRoom("Ward", reader);
+  const event = await writer.sendText(roomId, "patient diagnosis");
+  const page = await pages.openRoom(reader, "Ward");
+  await findRow(page, event).waitFor();
+  pages.cluster.runCommand("cut", "0", "1");
+  await writer.callApi("PUT", `/rooms/${roomId}/redact/${event.event_id}/a`, {});
+  await reader.sendNumbered(roomId, "order", 2);
+  await findMessage(page, "order 2.").waitFor();
+  await clickButton(page, "All rooms");
+  await page.goto("about:blank");
+  pages.cluster.runCommand("heal");
+  await waitUntil(
+    "the redaction arrives",
+    async () => !(await reader.readBodies(roomId)).includes("patient diagnosis"),
+  );
+  await page.goto(page.link.url);
+  await waitForSync(page, writer, reader);
+  await page.reload();
+  const storage = await readStorage(page);
+  assertKnownFailure(() => assert.doesNotMatch(storage, /patient diagnosis/));
+});
+
+test("expected to fail: a redaction deletes the outbox's copy of a message that was sent from the room list", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await reader.createRoom("Ward", writer);
+  const page = await pages.openRoom(writer, "Ward");
+  page.link.setUp(false);
+  await sendText(page, "patient diagnosis");
+  await page.goto("about:blank");
+  page.link.setUp(true);
+  await page.goto(page.link.url);
+  await waitUntil("the message is saved", async () => (await reader.readBodies(roomId)).includes("patient diagnosis"));
+  const { chunk } = await reader.callApi("GET", `/rooms/${roomId}/messages?dir=b&limit=1`);
+  await reader.callApi("PUT", `/rooms/${roomId}/redact/${chunk[0].event_id}/a`, {});
+  await waitForSync(page, reader, writer);
+  const outbox = await page.evaluate(() => Object.keys(localStorage).filter((key) => key.startsWith("weft.outbox.")));
+  assertKnownFailure(() => assert.deepEqual(outbox, []));
+});
+
+test("expected to fail: a search result shows the previous edit when the latest one is removed", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Ward", reader);
+  const original = await writer.sendText(roomId, "code 1111");
+  await writer.sendEdit(roomId, original, "code 2222");
+  const edit = await writer.sendEdit(roomId, original, "code 3333");
+  const page = await pages.logInUser(reader);
+  await searchText(page, "code");
+  await writer.callApi("PUT", `/rooms/${roomId}/redact/${edit.event_id}/a`, {});
+  await waitForSync(page, writer, reader);
+  const text = await page.locator("#search").innerText();
+  assertKnownFailure(() => assert.doesNotMatch(text, /1111/));
+});
+
+test("expected to fail: an edit whose row is truncated has no reader", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Ward", reader);
+  const original = await writer.sendText(roomId, "Meet at six.");
+  // This message marks the original as read, and moves it above the viewport.
+  await reader.sendText(roomId, "line\n".repeat(60));
+  const page = await pages.openRoom(reader, "Ward");
+  await findMessage(page, "line").waitFor();
+  const edit = await writer.sendEdit(roomId, original, `Meet at six.${"\n.".repeat(4)}\nThe bridge is mined.`);
+  const text = findRow(page, edit).locator(".quotation > span").last();
+  const isTruncated = await text.evaluate((element) => element.scrollHeight > element.clientHeight);
+  await waitForReceiptDelay(page);
+  const readerCount = (await writer.fetchReaderCounts(roomId)).at(-1);
+  assertKnownFailure(() => assert.ok(!isTruncated || readerCount === 0));
+});
