@@ -71,8 +71,8 @@ final class MigrationScheduler {
     }
 
     void startMigrations() {
-        UpgradeLinks.TOMBSTONE_TYPES.forEach(type ->
-                context.rooms().addTypeListener(type, (room, _) -> scheduleCheck(room.getId(), 0)));
+        UpgradeLinks.TOMBSTONE_TYPES.forEach(
+                type -> context.rooms().addTypeListener(type, (room, _) -> scheduleChecks(room)));
         context.rooms().addTypeListener(EventTypes.REDACTION, (room, _) -> {
             if (checkedFrontiers.containsKey(room.getId())) {
                 scheduleCheck(room.getId(), MIN_INTERVAL_MILLIS);
@@ -133,6 +133,12 @@ final class MigrationScheduler {
         }
     }
 
+    /** A tombstone also changes the rooms to which the addresses of a predecessor may have moved. */
+    private void scheduleChecks(Room room) {
+        scheduleCheck(room.getId(), 0);
+        links.listPredecessorIds(room).forEach(roomId -> scheduleCheck(roomId, MIN_INTERVAL_MILLIS));
+    }
+
     private void scheduleCheck(RoomId roomId, long delayMillis) {
         if (uncheckedRoomIds.add(roomId)) {
             var _ = context.eventLoop().schedule(() -> checkTombstones(roomId), delayMillis, TimeUnit.MILLISECONDS);
@@ -151,7 +157,16 @@ final class MigrationScheduler {
             if (!context.gateway().getServerLog().mayLackRows() && !addresses.returnAddresses(room)) {
                 scheduleCheck(roomId, MAX_RETRY_MILLIS);
             }
-            reopenIfNeeded(room);
+            for (Room reached : links.listReachableRooms(room)) {
+                RedirectionRepair repair = new RedirectionRepair(services, links, reached);
+                if (repair.needsRepair()) {
+                    runRepair(reached, repair::repairTombstone);
+                }
+            }
+            RoomReopener reopener = new RoomReopener(services, links, room);
+            if (reopener.needsReopening()) {
+                runRepair(room, reopener::reopenRoom);
+            }
         } else {
             scheduleCheck(roomId, MAX_RETRY_MILLIS);
         }
@@ -166,15 +181,11 @@ final class MigrationScheduler {
         }
     }
 
-    private void reopenIfNeeded(Room room) {
-        RoomReopener reopener = new RoomReopener(services, links, room);
-        if (!reopener.needsReopening()) {
-            return;
-        }
+    private void runRepair(Room room, Runnable repair) {
         if (awaitsRecovery(room.getId())) {
             scheduleCheck(room.getId(), MAX_RETRY_MILLIS);
         } else {
-            var _ = services.rooms().prepareRoom(room.getId()).thenRun(reopener::reopenRoom);
+            var _ = services.rooms().prepareRoom(room.getId()).thenRun(repair);
         }
     }
 

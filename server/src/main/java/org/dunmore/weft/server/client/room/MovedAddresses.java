@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -67,12 +68,15 @@ final class MovedAddresses {
      * @return false if that is undecided for a tombstone that may still return
      */
     boolean returnAddresses(Room room) {
+        if (new RedirectionRepair(services, links, room).needsRepair()) {
+            // The repair causes another call.
+            return true;
+        }
         boolean isDecided = true;
         Set<RoomId> validIds = new HashSet<>(listReachableIds(links.findSuccessorId(room)));
         links.listTombstones(room).forEach(tombstone -> validIds.addAll(listReachableIds(tombstone.successorId())));
         for (ObjectNode move : moves.listLocal(room.getId().toString())) {
-            RoomId successorId =
-                    RoomId.parse(move.get(UpgradeLinks.REPLACEMENT_ROOM).stringValue());
+            RoomId successorId = getSuccessorId(move);
             if (validIds.contains(successorId)) {
                 continue;
             }
@@ -81,7 +85,7 @@ final class MovedAddresses {
                 isDecided = false;
                 continue;
             }
-            for (RoomId holderId : listReachableIds(successorId)) {
+            for (RoomId holderId : listHolderIds(successorId)) {
                 if (!validIds.contains(holderId)) {
                     var _ = services.aliases().moveAliases(holderId, room.getId(), move.path(ALIASES)::has);
                     if (move.has(PUBLISHED)) {
@@ -95,6 +99,22 @@ final class MovedAddresses {
             reopenMoves(room.getId());
         }
         return isDecided;
+    }
+
+    /** Returns the rooms to which an address can have moved on from {@code roomId}, also by a tombstone that is withdrawn. */
+    private List<RoomId> listHolderIds(RoomId roomId) {
+        List<RoomId> holderIds = new ArrayList<>(listReachableIds(roomId));
+        for (int index = 0; index < holderIds.size(); index++) {
+            moves.listLocal(holderIds.get(index).toString()).stream()
+                    .map(MovedAddresses::getSuccessorId)
+                    .filter(successorId -> !holderIds.contains(successorId))
+                    .forEach(holderIds::add);
+        }
+        return holderIds;
+    }
+
+    private static RoomId getSuccessorId(ObjectNode move) {
+        return RoomId.parse(move.get(UpgradeLinks.REPLACEMENT_ROOM).stringValue());
     }
 
     private List<RoomId> listReachableIds(@Nullable RoomId roomId) {

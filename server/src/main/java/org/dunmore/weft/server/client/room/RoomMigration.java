@@ -248,7 +248,12 @@ final class RoomMigration {
         }
         RoomId remainingId = successors.getFirst().getId();
         Room lastRoom = links.findLastUpgrade(successor);
-        if (!isAdministrator(lastRoom, successors.getFirst().getEvent(0).getSender())) {
+        // The server that has withdrawn a redirection may hold an event which cancels the first upgrade.
+        boolean isWithdrawn = links.findSuccessorId(lastRoom) == null
+                && links.streamTombstoneEvents(lastRoom, remainingId)
+                        .anyMatch(event -> !UpgradeLinks.isCanceledTombstone(lastRoom, event));
+        if (isWithdrawn
+                || !isAdministrator(lastRoom, successors.getFirst().getEvent(0).getSender())) {
             return CompletableFuture.completedFuture(null);
         }
         return redirectRoom(lastRoom.getId(), null, remainingId)

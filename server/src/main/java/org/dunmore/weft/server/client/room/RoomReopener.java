@@ -47,7 +47,7 @@ record RoomReopener(RoomUpgrades.Services services, UpgradeLinks links, Room roo
     }
 
     private boolean isCanceled(StateEvent tombstone) {
-        return UpgradeLinks.isCanceledTombstone(room, tombstone);
+        return UpgradeLinks.isCanceledTombstone(room, tombstone) || links.namesCanceledUpgrade(room, tombstone);
     }
 
     /** Returns the former value, or null, of each entry that still has the value of an obsolete closing. */

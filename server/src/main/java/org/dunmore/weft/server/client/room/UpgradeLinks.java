@@ -94,8 +94,13 @@ final class UpgradeLinks {
     /** Returns the room that the tombstone of the current state names. */
     @Nullable
     RoomId findSuccessorId(Room room) {
-        Tombstone tombstone = findTombstone(room, room.getCurrentFrontier());
+        Tombstone tombstone = findTombstone(room);
         return tombstone == null ? null : tombstone.successorId;
+    }
+
+    @Nullable
+    Tombstone findTombstone(Room room) {
+        return findTombstone(room, room.getCurrentFrontier());
     }
 
     private @Nullable Tombstone findTombstone(Room room, int frontier) {
@@ -144,14 +149,43 @@ final class UpgradeLinks {
                 && endsLink(room.getState(redaction.getFrontierBefore()), redaction.getSender(), event)) {
             return null;
         }
+        RoomId successorId = readSuccessorId(room, event);
+        return successorId == null ? null : new Tombstone(event, successorId);
+    }
+
+    /** Returns the room that the tombstone {@code event} names, whether or not it is in force or redacted. */
+    private @Nullable RoomId readSuccessorId(Room room, StateEvent event) {
         StoredEvent stored = room.getEvent(event.getPosition());
         ObjectNode content = stored.getErasure() == null
                 ? Contents.parseContent(stored.getBody())
                 : followedLinks.findLocal(room.getId().toString(), event.getId().toString());
-        RoomId successorId = content == null
+        return content == null
                 ? null
                 : parseRoomId(content.path(REPLACEMENT_ROOM).stringValue(""));
-        return successorId == null ? null : new Tombstone(event, successorId);
+    }
+
+    /** Returns whether {@code tombstone} names a room whose own upgrade, of {@code room} or of a predecessor, a merge has canceled. */
+    boolean namesCanceledUpgrade(Room room, StateEvent tombstone) {
+        RoomId successorId = readSuccessorId(room, tombstone);
+        Room successor = successorId == null ? null : rooms.findRoom(successorId);
+        RoomId predecessorId =
+                successor != null && isReplacement(room, successor) ? findPredecessorId(successor) : null;
+        Room predecessor = predecessorId == null ? null : rooms.findRoom(predecessorId);
+        return predecessor != null
+                && listTombstones(predecessor).stream().noneMatch(listed -> listed.successorId.equals(successorId))
+                && streamTombstoneEvents(predecessor, successorId)
+                        .anyMatch(event -> !new WriteValidity(views.apply(predecessor)).isValid(event));
+    }
+
+    /** Returns those of the newest tombstones of {@code room} that name {@code successorId}, whether or not they are in force. */
+    Stream<StateEvent> streamTombstoneEvents(Room room, @Nullable RoomId successorId) {
+        return streamNewestTombstones(room).filter(event -> Objects.equals(readSuccessorId(room, event), successorId));
+    }
+
+    private static Stream<StateEvent> streamNewestTombstones(Room room) {
+        return TOMBSTONE_TYPES.stream()
+                .flatMap(type -> room.getStateGraph().listEventsOfKey(type, "").reversed().stream()
+                        .limit(MAX_LINK_COUNT));
     }
 
     /** The redaction of a tombstone that was already replaced decides nothing, also if a heal cancels that replacement. */
@@ -245,9 +279,7 @@ final class UpgradeLinks {
 
     /** Returns those of the newest tombstones of {@code room} that clients see with a link, whether or not they are in force. */
     List<StateEvent> listLinkingEvents(Room room) {
-        return TOMBSTONE_TYPES.stream()
-                .flatMap(type -> room.getStateGraph().listEventsOfKey(type, "").reversed().stream()
-                        .limit(MAX_LINK_COUNT))
+        return streamNewestTombstones(room)
                 .filter(event -> readContent(room, event).has(REPLACEMENT_ROOM))
                 .toList();
     }
