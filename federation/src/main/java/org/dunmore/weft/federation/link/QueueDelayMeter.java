@@ -70,7 +70,9 @@ final class QueueDelayMeter {
         // Clamping intersects the intervals, and follows the newer one if drift has separated them.
         minOffsetMillis = Math.clamp(minOffsetMillis, offsetMillis - queueMillis, offsetMillis);
         maxOffsetMillis = Math.clamp(maxOffsetMillis, offsetMillis - queueMillis, offsetMillis);
-        if (isFirstExchange && maxOffsetMillis - minOffsetMillis > minRoundTripMillis && minTransitMillis != Integer.MAX_VALUE) {
+        if (isFirstExchange
+                && maxOffsetMillis - minOffsetMillis > minRoundTripMillis
+                && minTransitMillis != Integer.MAX_VALUE) {
             // So long a delay would count against the outbound direction, although the peer's own transfer may cause
             // it.
             minOffsetMillis = Math.clamp(minRoundTripMillis - minTransitMillis, minOffsetMillis, maxOffsetMillis);

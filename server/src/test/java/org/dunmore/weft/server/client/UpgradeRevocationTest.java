@@ -19,9 +19,6 @@ class UpgradeRevocationTest extends UpgradeFixture {
     private final String roomId = createRoom(DEFAULT_VERSION, 100);
 
     @Test
-    @ExpectedToFail(
-            value = "the tombstone that merged two upgrades stays when the remaining one is canceled",
-            withExceptions = AssertionError.class)
     void validReplacementLeadsToNoRoomOfABannedUpgrader() {
         setLevel(creator, roomId, moderator, 100);
         federation.isolateServers();

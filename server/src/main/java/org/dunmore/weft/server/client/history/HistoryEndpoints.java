@@ -163,8 +163,13 @@ public final class HistoryEndpoints {
 
     private static Response renderEvent(Request request, RoomReader reader) {
         JsonOutput output = new JsonOutput(512);
-        reader.writeRequestedEvent(
-                Aggregations.bundleAggregations(reader, readRequestedEvent(request, reader)), output);
+        RenderedEvent event = Aggregations.bundleAggregations(reader, readRequestedEvent(request, reader));
+        // Merged levels only borrow a stored event's position, so no membership belongs to them.
+        if (reader.getRoom().findPosition(request.parsePathParameter("eventId", EventId::parse)) < 0) {
+            reader.writeRoomEvent(event, output);
+        } else {
+            reader.writeRequestedEvent(event, output);
+        }
         return Response.fromJson(output.getBytes().toByteArray());
     }
 
