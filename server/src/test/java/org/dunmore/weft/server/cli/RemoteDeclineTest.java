@@ -49,8 +49,10 @@ class RemoteDeclineTest extends FederationFixture {
         assertThat(alice.get(roomPath + "/context/" + leave.path("event_id").asString())
                         .path("state"))
                 .contains(leave);
+        JsonNode leaveWithMembership = leave.deepCopy();
+        leaveWithMembership.withObjectProperty("unsigned").put("membership", "join");
         assertThat(alice.get(roomPath + "/event/" + leave.path("event_id").asString()))
-                .isEqualTo(leave);
+                .isEqualTo(leaveWithMembership);
         assertThat(alice.get(roomPath + "/messages?dir=b&limit=1").path("chunk"))
                 .containsExactly(leave);
         assertThat(alice.get(roomPath + "/members?membership=leave").path("chunk"))

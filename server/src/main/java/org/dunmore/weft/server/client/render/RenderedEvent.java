@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventTypes;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -25,6 +26,13 @@ public record RenderedEvent(
         byte[] json) {
     static final int SYNTHETIC = -1;
     static final int NO_REDACTION = -1;
+
+    /** Merged power levels that are read by their ID are synthetic, but have the position of a stored event. */
+    boolean isSynthetic() {
+        return position == SYNTHETIC
+                || (type.equals(EventTypes.POWER_LEVELS)
+                        && Json.MAPPER.readTree(json).path("unsigned").has("org.dunmore.weft.synthetic"));
+    }
 
     RenderedEvent replacePosition(int newPosition) {
         return new RenderedEvent(newPosition, sender, type, stateKey, hasUrl, redactionPosition, json);

@@ -149,7 +149,7 @@ public record RoomReader(TimelineServices services, Viewer viewer, RoomView view
                 output.beginValue().writeBytes(("{\"room_id\":\"" + getRoom().getId() + "\",").getBytes(UTF_8)));
     }
 
-    /** Like {@link #writeRoomEvent}, but an event of any type gets {@code unsigned.membership}. */
+    /** Like {@link #writeRoomEvent}, but a stored event of any type gets {@code unsigned.membership}. */
     public void writeRequestedEvent(RenderedEvent event, JsonOutput output) {
         writeRoomEvent(event.type().equals(EventTypes.ENCRYPTED) ? event : addMembership(event), output);
     }
@@ -175,7 +175,7 @@ public record RoomReader(TimelineServices services, Viewer viewer, RoomView view
 
     /** Adds the viewer's membership in the state after {@code event}. */
     private RenderedEvent addMembership(RenderedEvent event) {
-        if (event.position() == RenderedEvent.SYNTHETIC) {
+        if (event.isSynthetic()) {
             return event;
         }
         Room room = getRoom();
