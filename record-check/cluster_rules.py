@@ -4,12 +4,16 @@ from __future__ import annotations
 
 import collections
 import re
+from typing import Any
 
 from checker import Checker
 from cluster import parse_server_index
 from connection import SLIDING_PATH
 from event_graph import LEVELS_TYPE, REDACTION_TYPE, SEAL_TYPE, GraphEvent
 from room_model import RoomModel
+
+# The time in which a server must notice that space was freed.
+DISK_RESUME_SECONDS = 5
 
 
 def check_logs(checker: Checker) -> None:
@@ -24,6 +28,22 @@ def check_logs(checker: Checker) -> None:
         checker.add_finding(
             "R1_logged_exception" if is_frame and not is_damaged and not is_disk_full else "note_log", index, line
         )
+
+
+def is_refused_by_full_disk(checker: Checker, request: tuple[Any, ...]) -> bool:
+    """Returns whether status 507 answered a write or a download while a fault had filled that server's disk."""
+    name, start_time, end_time, method, path, _, status, _ = request
+    return (
+        status == 507
+        and (method != "GET" or "/media/" in path)
+        and any(
+            fault["kind"] == "full_disk"
+            and fault["servers"] == [parse_server_index(name)]
+            and fault["start_time"] <= end_time
+            and start_time <= fault["end_time"] + DISK_RESUME_SECONDS
+            for fault in checker.record["faults"]
+        )
+    )
 
 
 def is_canceled_join(model: RoomModel, join: GraphEvent) -> bool:
@@ -49,6 +69,7 @@ def check_cluster(checker: Checker) -> None:
         if (
             request[6] >= 500
             and request[6] not in (502, 503, 504)
+            and not is_refused_by_full_disk(checker, request)
             or request[6] == 400
             and "/sync" in request[4]
             and not (SLIDING_PATH in request[4] and "M_UNKNOWN_POS" in request[7])

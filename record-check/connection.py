@@ -21,7 +21,7 @@ SLIDING_PATH = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync"
 
 TRANSPORT_ERROR = 0
 
-RETRY_STATUSES = (TRANSPORT_ERROR, 401, 429, 503)
+RETRY_STATUSES = (TRANSPORT_ERROR, 401, 429, 503, 507)
 
 
 class Connection:

@@ -61,6 +61,7 @@ class PlantedFaults:
             ("B4_graph_keeps_changing", record, "is_stable", False),
             ("K2_sync_never_idle", record, "busy_devices", ["planted"]),
             ("R1_server_error", record, "requests", [(*request, 500, "")]),
+            ("R1_server_error", record, "requests", [(self.device_name, 0, 0, "PUT", "/send", "", 507, "")]),
             ("R2_replicated_login_lost", record, "requests", [(*request, 401, "")]),
             ("R1_logged_exception", record, "log_errors", [(self.server, "\tat Planted.run")]),
             ("R4_process_ended", record, "exits", [(0, 0, "")]),

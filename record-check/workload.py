@@ -13,7 +13,7 @@ from checker import Checker
 from connection import TRANSPORT_ERROR, Json, join_room, wait_until
 from recorder import Recorder
 
-TRANSIENT_STATUSES = (TRANSPORT_ERROR, 429, 503)
+TRANSIENT_STATUSES = (TRANSPORT_ERROR, 429, 503, 507)
 
 Plants = list[tuple[str, Callable[[Json], Any]]]
 

@@ -9,7 +9,6 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
@@ -29,8 +28,9 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
     private static final String PREFIX = "org.dunmore.weft.";
     private static final List<String> MODULES = List.of("core", "federation", "server", "lab");
+    // DO_NOT_INCLUDE_TESTS matches only target/test-classes, and test-java.sh builds in subdirectories of target.
     private static final JavaClasses CLASSES = new ClassFileImporter()
-            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("/test-classes/"))
             .importPackages("org.dunmore.weft");
 
     private static final Pattern IO_AND_THREAD_CLASSES = Pattern.compile(String.join(
