@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertKnownFailure, clickButton, waitUntil } from "./fixture.js";
-import { findMessage, findRow, pages, searchText, sendText, waitForReceiptDelay } from "./pages.js";
+import { clickButton, waitUntil } from "./fixture.js";
+import { findMessage, findRow, pages, searchText, sendText } from "./pages.js";
 
 const readStorage = (page) => page.evaluate(() => JSON.stringify(localStorage));
 
@@ -11,7 +11,7 @@ async function waitForSync(page, inviter, user) {
   await page.getByRole("button", { name: "Accept" }).waitFor();
 }
 
-test("expected to fail: the first sync deletes the cached text of a message that was removed beyond a split", async () => {
+test("the first sync deletes the cached text of a message that was removed beyond a split", async () => {
   const [writer, reader] = await pages.registerUsers(0, 1);
   const roomId = await writer.createRoom("Ward", reader);
   const event = await writer.sendText(roomId, "patient diagnosis");
@@ -32,10 +32,10 @@ test("expected to fail: the first sync deletes the cached text of a message that
   await waitForSync(page, writer, reader);
   await page.reload();
   const storage = await readStorage(page);
-  assertKnownFailure(() => assert.doesNotMatch(storage, /patient diagnosis/));
+  assert.doesNotMatch(storage, /patient diagnosis/);
 });
 
-test("expected to fail: a redaction deletes the outbox's copy of a message that was sent from the room list", async () => {
+test("a redaction deletes the outbox's copy of a message that was sent from the room list", async () => {
   const [writer, reader] = await pages.registerUsers(0, 0);
   const roomId = await reader.createRoom("Ward", writer);
   const page = await pages.openRoom(writer, "Ward");
@@ -49,10 +49,10 @@ test("expected to fail: a redaction deletes the outbox's copy of a message that 
   await reader.callApi("PUT", `/rooms/${roomId}/redact/${chunk[0].event_id}/a`, {});
   await waitForSync(page, reader, writer);
   const outbox = await page.evaluate(() => Object.keys(localStorage).filter((key) => key.startsWith("weft.outbox.")));
-  assertKnownFailure(() => assert.deepEqual(outbox, []));
+  assert.deepEqual(outbox, []);
 });
 
-test("expected to fail: a search result shows the previous edit when the latest one is removed", async () => {
+test("a search result shows the previous edit when the latest one is removed", async () => {
   const [writer, reader] = await pages.registerUsers(0, 0);
   const roomId = await writer.createRoom("Ward", reader);
   const original = await writer.sendText(roomId, "code 1111");
@@ -63,10 +63,11 @@ test("expected to fail: a search result shows the previous edit when the latest 
   await writer.callApi("PUT", `/rooms/${roomId}/redact/${edit.event_id}/a`, {});
   await waitForSync(page, writer, reader);
   const text = await page.locator("#search").innerText();
-  assertKnownFailure(() => assert.doesNotMatch(text, /1111/));
+  assert.doesNotMatch(text, /1111|3333/);
+  await page.locator("#search").getByText("2222").waitFor();
 });
 
-test("expected to fail: an edit whose row is truncated has no reader", async () => {
+test("the row of an edit has its whole text", async () => {
   const [writer, reader] = await pages.registerUsers(0, 0);
   const roomId = await writer.createRoom("Ward", reader);
   const original = await writer.sendText(roomId, "Meet at six.");
@@ -77,7 +78,6 @@ test("expected to fail: an edit whose row is truncated has no reader", async () 
   const edit = await writer.sendEdit(roomId, original, `Meet at six.${"\n.".repeat(4)}\nThe bridge is mined.`);
   const text = findRow(page, edit).locator(".quotation > span").last();
   const isTruncated = await text.evaluate((element) => element.scrollHeight > element.clientHeight);
-  await waitForReceiptDelay(page);
-  const readerCount = (await writer.fetchReaderCounts(roomId)).at(-1);
-  assertKnownFailure(() => assert.ok(!isTruncated || readerCount === 0));
+  assert.ok(!isTruncated);
+  assert.match(await text.innerText(), /The bridge is mined/);
 });

@@ -41,6 +41,7 @@ export function saveRoom(room) {
     reactions: [...room.reactions.listsByTargetId],
     arrivalTimes: [...room.late.arrivalTimesById],
     lastSyncedEventId: room.lastSyncedEventId,
+    syncedEndIndex: room.syncedEndIndex,
     ...room.late.createSnapshot(),
   });
 }
@@ -71,6 +72,7 @@ export function loadRooms() {
       room.late.page = entry.latePage;
       room.late.isDiscarded = entry.isLatePageDiscarded === true;
       room.lastSyncedEventId = entry.lastSyncedEventId;
+      room.syncedEndIndex = entry.syncedEndIndex ?? 0;
       return room;
     });
 }

@@ -86,6 +86,12 @@ export class Outbox {
     this.#readMessages();
   }
 
+  /** @param {MatrixEvent[]} newEvents of a sync */
+  removeRedactedMessages(newEvents) {
+    for (const message of this.messages)
+      if (message.eventId && newEvents.some(({ redacts }) => redacts === message.eventId)) this.removeMessage(message);
+  }
+
   /**
    * Returns the messages to show below the timeline of `room`.
    * @param {Room} room
@@ -224,8 +230,8 @@ export class Outbox {
   }
 
   /**
-   * A saved message that the timeline lacks is in transit, outside the window, or hidden. The server is asked whether it
-   * is hidden, once for each change of the room's moderation.
+   * A saved message that the timeline lacks is in transit, outside the window, hidden or removed. The server is asked
+   * which, once for each change of the room's moderation.
    * @param {OutgoingMessage} message
    * @param {string} eventId
    */
@@ -237,6 +243,7 @@ export class Outbox {
     if (check?.revision !== revision) {
       this.#checkTask.startIfDue(async () => {
         const event = await fetchOptional(encodePath`/rooms/${room.id}/event/${eventId}`);
+        if (event && isRedacted(event)) return this.removeMessage(message);
         this.#checksByTransactionId.set(message.transactionId, {
           revision,
           arrivalIndex: event ? getArrivalIndex(event) : Infinity,

@@ -61,6 +61,8 @@ export class Room {
   isFromCache = false;
   /** @type {string | undefined} the last timeline event that a sync has delivered */
   lastSyncedEventId;
+  /** The sync has delivered or skipped all events below this arrival index. */
+  syncedEndIndex = 0;
   /** Whether the room may differ from its entry in the cache. */
   isDirty = false;
   #wasEncrypted;
@@ -195,11 +197,16 @@ export class Room {
       this.unread.markStale();
     }
     const lastEventId = events.at(-1)?.event_id;
-    if (followsGap && !(lastEventId && lastEventId === this.lastSyncedEventId)) {
+    const windowEndIndex = update.timeline?.["org.dunmore.weft.end_position"];
+    // A late redaction precedes the last event of the history, and a restored server reuses arrival indexes.
+    const isUnchanged = lastEventId && lastEventId === this.lastSyncedEventId && windowEndIndex === this.syncedEndIndex;
+    if (followsGap && !isUnchanged) {
       this.timeline.markGap();
       this.late.markGap();
     }
     this.lastSyncedEventId = lastEventId ?? this.lastSyncedEventId;
+    this.syncedEndIndex =
+      windowEndIndex ?? Math.max(this.syncedEndIndex, ...events.map((event) => getArrivalIndex(event) + 1));
     this.membersTask.isStale ||= followsGap;
     this.state.applyEvents(stateEvents);
     if (this.state.isEncrypted()) this.markEncrypted();

@@ -2,7 +2,8 @@
 import { callApi, encodePath, fetchOptional } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { isMessage, isRedacted } from "./events.js";
-import { applyChanges, findLatestEdit, isEdit, isValidEdit } from "./relations.js";
+import { applyChanges, findLatestEdit, isEdit, isValidEdit, losesEdit } from "./relations.js";
+import { Task } from "./task.js";
 
 const PAGE_LENGTH = 20;
 const CONTEXT_EVENT_COUNT = 6;
@@ -13,6 +14,7 @@ const CONTEXT_EVENT_COUNT = 6;
  * @property {string} eventId
  * @property {MatrixEvent[]} events the match, and the messages around it if `hasContext`
  * @property {boolean} [hasContext]
+ * @property {boolean} [isStale] whether only the server knows its current texts; it is not shown until they are loaded
  */
 
 /** One search of messages and people. Its results are never stored on the device. */
@@ -24,6 +26,9 @@ export class Search {
   results = [];
   /** Empty before the first page and after the last. */
   nextToken = "";
+  #reloadTask = new Task();
+  /** @type {MatrixEvent[]} what the sync has delivered during the running reload, whose response may lack it */
+  #concurrentEvents = [];
 
   /** @param {string} term */
   constructor(term) {
@@ -75,9 +80,24 @@ export class Search {
    * @param {MatrixEvent[]} newEvents
    */
   applyTimeline(roomId, newEvents) {
-    for (const result of this.results) {
-      if (result.roomId === roomId) result.events = applyChanges(result.events, newEvents);
+    if (this.#reloadTask.isRunning) this.#concurrentEvents.push(...newEvents);
+    for (const result of this.results.filter((result) => result.roomId === roomId)) {
+      result.isStale ||= result.events.some((event) => losesEdit(event, newEvents));
+      result.events = applyChanges(result.events, newEvents);
     }
+  }
+
+  /** Loads the match of a stale result again. */
+  startRequest() {
+    const result = this.results.find(({ isStale }) => isStale);
+    if (!result) return;
+    this.#reloadTask.startIfDue(async () => {
+      this.#concurrentEvents = [];
+      const event = await fetchOptional(encodePath`/rooms/${result.roomId}/event/${result.eventId}`);
+      if (event) Object.assign(result, { events: [event], hasContext: false, isStale: false });
+      else this.results = this.results.filter((other) => other !== result);
+      this.applyTimeline(result.roomId, this.#concurrentEvents.splice(0));
+    });
   }
 }
 

@@ -153,6 +153,7 @@ class Store {
     if (this.#needsKeys()) this.keyExchange.startRequests();
     this.decryption.startRequests();
     this.outbox.startRequests((message) => this.uploads.isDelaying(message));
+    this.search?.startRequest();
     for (const room of this.rooms.values()) room.unread.sendPendingReceipt();
     const room = this.getOpenRoom();
     this.#discardUncheckedTexts();
@@ -283,6 +284,7 @@ class Store {
     }
     room.applySync(section, update);
     for (const { redacts } of update.timeline?.events ?? []) this.fileRequests.removeRequest(redacts);
+    this.outbox.removeRedactedMessages(update.timeline?.events ?? []);
     this.search?.applyTimeline(roomId, update.timeline?.events ?? []);
     this.rooms.set(roomId, room);
     if (section === "leave" && !room.getRemovalCause() && !this.#hasUnsentMessages(room)) this.removeRoom(roomId);

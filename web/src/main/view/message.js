@@ -84,7 +84,7 @@ function Message(props) {
     "li",
     { class: isOwn ? "message own" : "message", "data-event-id": event.event_id, "aria-current": props.isMarked },
     !isOwn && h("p", { class: "sender" }, h(UserName, { userId: event.sender, displayName })),
-    targetId && h(Quotation, { room, target, displayName: targetName }),
+    targetId && h(Quotation, { room, target, displayName: targetName, isWhole: Boolean(isQuotedEdit) }),
     isQuotedEdit ? h("p", { class: "detail" }, getText("editedMessage")) : h(MessageBody, { event, fileRequest }),
     reactions &&
       !isRedacted(event) &&

@@ -17,14 +17,14 @@ export function findPlainTarget(room, targetId) {
 
 /**
  * The message that a reply or an edit refers to.
- * @param {{room: Room, target: MatrixEvent | null | undefined, displayName: string}} props
+ * @param {{room: Room, target: MatrixEvent | null | undefined, displayName: string, isWhole?: boolean}} props
  */
-export function Quotation({ room, target, displayName }) {
+export function Quotation({ room, target, displayName, isWhole }) {
   if (!target) return h("p", { class: "quotation detail" }, getText(target === null ? "targetUnavailable" : "loading"));
   const showTarget = () => store.selectEvent(store.rooms.get(target.room_id ?? "") ?? room, target.event_id);
   return h(
     "button",
-    { type: "button", class: "quotation", onClick: showTarget },
+    { type: "button", class: isWhole ? "quotation whole" : "quotation", onClick: showTarget },
     h("span", { class: "detail" }, h(UserName, { userId: target.sender, displayName })),
     h("span", { dir: "auto" }, summarizeEvent(target)),
   );

@@ -38,7 +38,7 @@ function renderSearch(search) {
   return [
     h("ul", { class: "rows" }, people.map(renderPerson)),
     search.hasMorePeople && h("p", { class: "detail" }, getText("morePeopleMatch")),
-    results.map((result) => renderResult(search, result)),
+    results.map((result) => !result.isStale && renderResult(search, result)),
     people.length + results.length === 0 && h("p", { class: "detail", role: "status" }, getText("noSearchResults")),
     store.hasEncryptedRoom() && h("p", { class: "note" }, getText("searchOmitsEncrypted")),
     search.nextToken && h(Button, { label: "searchMore", action: () => search.loadPage() }),

@@ -148,7 +148,7 @@ public final class RelationIndex {
     }
 
     /** Indexes a few milliseconds' worth of events, and returns whether all below {@code endPosition} are indexed. */
-    boolean indexSlice(int endPosition) {
+    public boolean indexSlice(int endPosition) {
         if (indexedLength >= endPosition) {
             return true;
         }

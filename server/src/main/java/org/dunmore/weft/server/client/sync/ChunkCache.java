@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.collection.SizedCache;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
@@ -115,6 +116,7 @@ final class ChunkCache {
         ViewDependencies dependencies = view.createDependencies();
         IntList shownStatePositions = new IntArrayList();
         List<StateRow> stateRows = new ArrayList<>(0);
+        boolean hasRedaction = false;
         output.clear();
         for (int position = startPosition; position < startPosition + RenderCache.CHUNK_LENGTH; position++) {
             ShownEvent shown = view.showEvent(position, dependencies);
@@ -128,12 +130,18 @@ final class ChunkCache {
             if (output.getBytes().size() > MAX_CHUNK_BYTES) {
                 return null;
             }
+            hasRedaction |= shown.body().type().equals(EventTypes.REDACTION);
             if (shown.body().isState()) {
                 shownStatePositions.add(position);
             }
         }
         return new WholeChunk(
-                startPosition, coding.encodePart(output.getBytes()), stateRows, shownStatePositions, dependencies);
+                startPosition,
+                coding.encodePart(output.getBytes()),
+                stateRows,
+                shownStatePositions,
+                hasRedaction,
+                dependencies);
     }
 
     @SuppressWarnings("EnumOrdinal") // The key is not stored. A start position is a multiple of the chunk length.

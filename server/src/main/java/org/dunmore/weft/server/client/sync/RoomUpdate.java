@@ -104,18 +104,26 @@ final class RoomUpdate {
         if (range == null) {
             return false;
         }
+        HeldEdits edits = new HeldEdits(reader.view(), getHeldEndPosition(since));
         cursor = new RoomCursor(
-                since.position(), readRetractions(since, maxBytes, false), since.state(), since.gapEndPosition());
+                since.position(),
+                readRetractions(since, edits, maxBytes, false),
+                since.state(),
+                since.gapEndPosition());
         previousBatch = HistoryToken.fromLogPosition(since.position());
         Retractions retractions = reader.view().getRetractions();
         // After the window, the remaining retractions would be sent for the skipped events too.
         if (cursor.retractionIndex() == retractions.getCount() && !retractions.isSearchPending()) {
             addWindow(cursor, range.endPosition());
             IntSet windowPositions = IntOpenHashSet.toSet(timeline.stream().mapToInt(RenderedEvent::position));
-            range.redactions().stream()
-                    .filter(redaction -> (options.resendsRoom() || !windowPositions.contains(redaction.causePosition()))
-                            && isShown(redaction.causePosition()))
-                    .forEach(this::addRetraction);
+            for (Retractions.Retraction redaction : range.redactions()) {
+                if (isShown(redaction.causePosition())) {
+                    if (options.resendsRoom() || !windowPositions.contains(redaction.causePosition())) {
+                        addRetraction(redaction);
+                    }
+                    addEditRetractions(redaction, edits);
+                }
+            }
             // matrix-js-sdk takes what precedes a known event for history, and applies no redaction in it.
             if (!options.resendsRoom()) {
                 timeline.addAll(0, trailingEvents);
@@ -181,7 +189,8 @@ final class RoomUpdate {
      */
     void readPage(RoomCursor since, int maxBytes, long deadlineNanos) {
         int startPosition = since.position();
-        int retractionIndex = readRetractions(since, maxBytes, true);
+        HeldEdits edits = new HeldEdits(reader.view(), getHeldEndPosition(since));
+        int retractionIndex = readRetractions(since, edits, maxBytes, true);
         Retractions retractions = reader.view().getRetractions();
         // A cursor that passed a lifted event ahead of its retraction would get that event twice.
         int endPosition = retractionIndex < retractions.getCount() || retractions.isLiftPending()
@@ -189,10 +198,12 @@ final class RoomUpdate {
                 : Math.min(reader.access().getEndPosition(), startPosition + MAX_PAGE_LENGTH);
         int position = startPosition;
         while (position < endPosition) {
-            if (position % RenderCache.CHUNK_LENGTH == 0 && addWholeChunk(position, 2 * maxBytes - byteCount)) {
+            if (position % RenderCache.CHUNK_LENGTH == 0 && addWholeChunk(position, edits, 2 * maxBytes - byteCount)) {
                 position += RenderCache.CHUNK_LENGTH;
+            } else if (isRedaction(room.getEvent(position)) && !edits.indexSlice()) {
+                break;
             } else {
-                addEvent(position++, getHeldEndPosition(since));
+                addEvent(position++, getHeldEndPosition(since), edits);
             }
             boolean isBoundary = position % RenderCache.CHUNK_LENGTH == 0;
             boolean isLate = isBoundary
@@ -348,11 +359,11 @@ final class RoomUpdate {
         return event == null ? List.of() : List.of(event);
     }
 
-    private void addEvent(int position, int heldEndPosition) {
+    private void addEvent(int position, int heldEndPosition, HeldEdits edits) {
         StateRow.collectRows(reader.view(), position, position + 1, stateRows);
         if (!reader.access().canSee(position)) {
             omitsUnreadableEvent |= !reader.access().isInRange(room.getEvent(position));
-            replaceUnreadableRedaction(position, heldEndPosition);
+            replaceUnreadableRedaction(position, heldEndPosition, edits);
             return;
         }
         RenderedEvent event = reader.readEvent(services.pageCache(), position);
@@ -360,6 +371,11 @@ final class RoomUpdate {
             if (options.showsInTimeline(room.getId(), event)) {
                 timeline.add(event);
                 byteCount += event.json().length;
+                if (event.type().equals(EventTypes.REDACTION)) {
+                    StoredEvent target =
+                            requireNonNull(reader.view().getRedactions().findTarget(room.getEvent(position)));
+                    addEditRetractions(new Retractions.Retraction(target.getPosition(), position), edits);
+                }
                 return;
             }
             unreadChanged = unreadChanged
@@ -375,15 +391,21 @@ final class RoomUpdate {
     }
 
     /** Expiry or history visibility, such as that between a leave and a join, can hide a redaction from a holder of its target. */
-    private void replaceUnreadableRedaction(int position, int heldEndPosition) {
+    private void replaceUnreadableRedaction(int position, int heldEndPosition, HeldEdits edits) {
         StoredEvent event = room.getEvent(position);
-        if (event.isAccepted() && event.getType().equals(EventTypes.REDACTION)) {
+        if (isRedaction(event)) {
             omittedByteCount += event.getPackedBody().textLength();
             StoredEvent target = reader.view().getRedactions().findTarget(event);
             if (target != null && target.getPosition() < heldEndPosition && isShown(position)) {
-                addRetraction(new Retractions.Retraction(target.getPosition(), position));
+                Retractions.Retraction retraction = new Retractions.Retraction(target.getPosition(), position);
+                addRetraction(retraction);
+                addEditRetractions(retraction, edits);
             }
         }
+    }
+
+    private static boolean isRedaction(StoredEvent event) {
+        return event.isAccepted() && event.getType().equals(EventTypes.REDACTION);
     }
 
     /** Returns whether the client may have got {@code event} in a leave section, such as the end of an invite. */
@@ -401,13 +423,14 @@ final class RoomUpdate {
     }
 
     /** Has the effect of {@link #addEvent} for each event of a chunk, or returns false. */
-    private boolean addWholeChunk(int position, int maxBytes) {
+    private boolean addWholeChunk(int position, HeldEdits edits, int maxBytes) {
         WholeChunk chunk = maxBytes >= TYPICAL_CHUNK_BYTES && takesWholeChunks(position)
                 ? services.chunkCache().findChunk(reader.view(), options.coding(), position)
                 : null;
         // An event of the viewer may need a transaction ID.
         if (chunk == null
                 || chunk.json().inputLength() > maxBytes
+                || (chunk.hasRedaction() && !edits.isEmpty())
                 || chunk.getSenders().contains(reader.viewer().userId())) {
             return false;
         }
@@ -437,7 +460,7 @@ final class RoomUpdate {
      *
      * @param addsLiftedEvents whether the timeline gets the events that a lift made visible, or is only limited
      */
-    private int readRetractions(RoomCursor since, int maxBytes, boolean addsLiftedEvents) {
+    private int readRetractions(RoomCursor since, HeldEdits edits, int maxBytes, boolean addsLiftedEvents) {
         Retractions retractions = services.registry().searchRetractions(syncRoom);
         int endIndex = Math.min(retractions.getCount(), since.retractionIndex() + MAX_PAGE_LENGTH);
         int index = since.retractionIndex();
@@ -450,8 +473,12 @@ final class RoomUpdate {
             } else if (retraction.kind().removesTarget()) {
                 usedBytes += RETRACTION_BYTES;
                 if (position < getHeldEndPosition(since)) {
+                    if (!edits.indexSlice()) {
+                        break;
+                    }
                     unreadChanged |= reader.access().canSee(position);
                     addRetraction(retraction);
+                    usedBytes += RETRACTION_BYTES * addEditRetractions(retraction, edits);
                 }
             } else if (since.hasPassedLiftedEvent(retraction) && reader.access().canSee(position)) {
                 if (retraction.kind() == Retractions.Kind.DELIVERY
@@ -494,6 +521,13 @@ final class RoomUpdate {
             trailingEvents.add(event);
             byteCount += event.json().length;
         }
+    }
+
+    /** Adds the synthetic redactions of the edits of the target of {@code retraction}, and returns their number. */
+    private int addEditRetractions(Retractions.Retraction retraction, HeldEdits edits) {
+        List<Integer> positions = edits.listPositions(room.getEvent(retraction.targetPosition()));
+        positions.forEach(position -> addRetraction(new Retractions.Retraction(position, position, retraction.kind())));
+        return positions.size();
     }
 
     /** Returns the position from which on a client with the cursor {@code since} holds no event. */

@@ -84,6 +84,9 @@ final class SyncResponse {
         delta.writeState("events", output.beginObject(options.useStateAfter() ? "state_after" : "state"));
         output.endObject().beginObject("timeline");
         delta.writeTimeline("events", syncOutput);
+        if (delta.isWindow()) {
+            output.writeNumber("org.dunmore.weft.end_position", delta.endPosition());
+        }
         output.endObject()
                 .writeEvents("account_data", delta.accountData())
                 .writeEvents("ephemeral", delta.listEphemeralEvents());

@@ -16,6 +16,7 @@ record WholeChunk(
         BodyPart json,
         List<StateRow> stateRows,
         IntList shownStatePositions,
+        boolean hasRedaction,
         ViewDependencies dependencies) {
     /** A sender's string and its entry in {@code dependencies}, or a state row with its strings. */
     private static final int ENTRY_BYTES = 96;
@@ -32,6 +33,7 @@ record WholeChunk(
                 new BodyPart(bytes, json.inputLength(), json.checksum()),
                 stateRows,
                 shownStatePositions,
+                hasRedaction,
                 dependencies);
     }
 
