@@ -10,7 +10,7 @@ import {
   waitForDevices,
   waitForEvent,
 } from "./encrypted-chats.js";
-import { clickButton, PASSWORD, saveScreenshot, submitLogin, waitUntil } from "./fixture.js";
+import { assertKnownFailure, clickButton, PASSWORD, saveScreenshot, submitLogin, waitUntil } from "./fixture.js";
 import {
   attachFile,
   findMessage,
@@ -194,6 +194,10 @@ test("a message for a login that has ended beyond a split names the member who c
   await findMessage(page, "later order").waitFor();
   await waitForReceiptDelay(senderPage);
   assert.equal(await findMessage(senderPage, "later order").getByText("Cannot be read by").count(), 0);
+  await context.test("expected to fail: the new login reads that message after the heal", async () => {
+    const messageCount = await findMessage(page, "secret order").count();
+    assertKnownFailure(() => assert.equal(messageCount, 1));
+  });
 });
 
 test("a password change on another device deletes the drafts and keys", async () => {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Status reports and user lists among servers that share no room. */
 @Tag("slow")
@@ -56,6 +57,25 @@ class ReportTest {
         fixture.simulation.runFor(IDLE_MILLIS);
         fixture.simulation.getNetwork().healNetwork();
         fixture.awaitContact(fixture.servers, fixture.servers, Contact.REACHABLE, TIMEOUT_MILLIS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "reports carry no time", withExceptions = AssertionError.class)
+    void outageThatBeganWhileTheObserverWasDownIsDatedFromItsStart() {
+        ReportFixture fixture = new ReportFixture(1, 1, 3);
+        fixture.startServers();
+        SimulatedServer observer = fixture.servers.getFirst();
+        SimulatedServer subject = fixture.servers.getLast();
+        observer.kill();
+        long stopMillis = subject.getProcess().getWallMillis();
+        subject.kill();
+        fixture.simulation.runFor(IDLE_MILLIS);
+
+        observer.start();
+        fixture.awaitContact(List.of(observer), List.of(subject), Contact.UNREACHABLE, TIMEOUT_MILLIS);
+
+        assertThat(findReport(observer, subject).lastContactMillis())
+                .isBetween(stopMillis, stopMillis + TIMEOUT_MILLIS);
     }
 
     @Test

@@ -153,6 +153,30 @@ class PendingInviteTest {
         server.gateway.addInvite(bo.id, otherRoom.getId(), invite.getId(), invite.getBody());
     }
 
+    @Test
+    void endedInviteInAnOutdatedRoomHidesNoNewInvite() {
+        String roomId = amal.createRoom("{'preset':'public_chat'}");
+        bo.joinRoom(roomId).assertOk();
+        bo.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        String token = bo.get("/sync").getString("next_batch");
+        amal.changeMembership(roomId, "invite", bo.id).assertOk();
+        amal.changeMembership(roomId, "kick", bo.id).assertOk();
+        server.gateway.addInvite(
+                bo.id,
+                RoomId.parse(roomId),
+                new EventId(1, 2, 3, 4),
+                StrippedState.createMemberBody("@cy:b.test", bo.id, Membership.INVITE));
+        ApiFixture.runOnLoop(server::restartServer);
+
+        JsonNode first = bo.get("/sync?since=" + token).assertOk();
+        JsonNode second =
+                bo.get("/sync?since=" + first.get("next_batch").stringValue()).assertOk();
+
+        assertThat(first.at("/rooms/leave").propertyNames()).containsExactly(roomId);
+        assertThat(first.at("/rooms/invite")).isEmpty();
+        assertThat(second.at("/rooms/invite").propertyNames()).containsExactly(roomId);
+    }
+
     private String addRemoteInvite(int index, String senderId) {
         String id = "%042dA".formatted(index);
         server.gateway.addInvite(

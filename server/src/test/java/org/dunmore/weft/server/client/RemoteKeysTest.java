@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class RemoteKeysTest {
@@ -67,6 +68,17 @@ class RemoteKeysTest {
             reply.assertError(status, errorCode);
             assertThat(reply.body().get("error").stringValue()).contains("b.test");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the invitee could never read what is encrypted before their keys arrive",
+            withExceptions = AssertionError.class)
+    void userWithoutAKnownFallbackKeyIsInvitedToAnEncryptedRoomInASplit() {
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+        String roomId = amal.user.createRoom("{" + TestDevice.ENCRYPTED_STATE + "}");
+
+        amal.user.changeMembership(roomId, "invite", bo.user.id).assertOk();
     }
 
     @Test

@@ -274,7 +274,6 @@ final class SyncBatch {
         }
         if (join == null || (hasReturnedJoin && cursor == null)) {
             if (cursor != null || hasReturnedJoin || hasNewlyEndedInvite(planned, reader, version)) {
-                timelineRoomIds.add(reader.getRoom().getId());
                 closeRoom(reader.getRoom().getId());
             }
             completeRoom(reader.getRoom(), null);
@@ -491,7 +490,9 @@ final class SyncBatch {
                 && (room == null || room.getCurrentState().getMembership(viewer.userId()) != Membership.JOIN);
     }
 
+    /** A pending invite to the room follows in the next response, because clients apply {@code leave} last. */
     private void closeRoom(RoomId roomId) {
+        timelineRoomIds.add(roomId);
         Room room = services.timeline().rooms().findRoom(roomId);
         StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, viewer.userId());
         response.closedRooms.put(

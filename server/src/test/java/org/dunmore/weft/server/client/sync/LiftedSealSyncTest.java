@@ -117,6 +117,24 @@ class LiftedSealSyncTest extends TwoServerRoom {
         assertThat(client.timeline).as("redactions").noneMatch(event -> event.has("redacts"));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a token does not tell whether its client passed the message before or during the seal",
+            withExceptions = AssertionError.class)
+    void gaplessClientGetsALiftedMessageThatArrivedBeforeTheSeal() {
+        SyncClient client = new SyncClient(alice, room);
+        setSeal(moderator, true);
+        List<String> texts = sendFromBob("shown", 1);
+        new SyncClient(creator, room).catchUp();
+        west.pullFrom(north, room);
+        client.catchUp();
+        setSeal(moderator, false);
+        west.pullFrom(north, room);
+        client.catchUp();
+
+        assertThat(client.getTexts()).isEqualTo(texts);
+    }
+
     static LongStream listSeeds() {
         return LongStream.rangeClosed(1, 40);
     }
