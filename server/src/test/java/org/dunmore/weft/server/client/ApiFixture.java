@@ -3,12 +3,10 @@ package org.dunmore.weft.server.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.DefaultEventLoop;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +31,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.TimeSource;
@@ -48,12 +47,14 @@ import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.PollInterval;
 import tools.jackson.databind.JsonNode;
 
-/** A {@link ClientApi} on a memory store, with a manual clock. Request bodies may use single quotes. */
+/**
+ * A {@link ClientApi} on a memory store, with a manual clock. Request bodies may use single quotes.
+ * The next request fails after a task has exceeded the budget of {@link BudgetedEventLoop}.
+ */
 final class ApiFixture implements TimeSource, CommitGate {
     private static final long FEED_DELAY_MILLIS = 150;
     private static final CertificateAuthority AUTHORITY = new CertificateAuthority(SigningKey.generate());
-    private static final DefaultEventLoop EVENT_LOOP =
-            new DefaultEventLoop(new DefaultThreadFactory("api-fixture", true));
+    private static final BudgetedEventLoop EVENT_LOOP = new BudgetedEventLoop();
 
     final String serverName;
     final MemoryStore store = new MemoryStore();
@@ -138,9 +139,10 @@ final class ApiFixture implements TimeSource, CommitGate {
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null, null);
         awaitIdleLoop();
-        rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
+        KeyValueStore meteredStore = EVENT_LOOP.meterStore(store);
+        rooms = new RoomRegistry(meteredStore, identity, () -> nowMillis + eventClockOffsetMillis);
         gateway.replicatedStore =
-                new ReplicatedStore(store, identity, DataLoss.isStoredSinceUpgrade(store), new Random()::nextLong);
+                new ReplicatedStore(meteredStore, identity, DataLoss.isStoredSinceUpgrade(store), new Random()::nextLong);
         gateway.observeRooms(rooms);
         api = new ClientApi(new ServerContext(
                 config,
@@ -252,7 +254,11 @@ final class ApiFixture implements TimeSource, CommitGate {
     }
 
     static void runOnLoop(Runnable task) {
-        CompletableFuture.runAsync(task, EVENT_LOOP.inEventLoop() ? Runnable::run : EVENT_LOOP)
+        Runnable exemptTask = () -> {
+            EVENT_LOOP.exemptTask();
+            task.run();
+        };
+        CompletableFuture.runAsync(exemptTask, EVENT_LOOP.inEventLoop() ? Runnable::run : EVENT_LOOP)
                 .join();
     }
 
@@ -345,10 +351,15 @@ final class ApiFixture implements TimeSource, CommitGate {
         static Reply read(Response response) {
             ByteWriter bytes = new ByteWriter().writeBytes(response.body());
             if (response.chunks() != null) {
-                Stream.generate(response.chunks()::readChunk)
+                Stream.generate(() -> {
+                            // A real connection reads each chunk in a task of its own.
+                            EVENT_LOOP.resetBudget();
+                            return response.chunks().readChunk();
+                        })
                         .takeWhile(Objects::nonNull)
                         .forEach(bytes::writeBytes);
             }
+            EVENT_LOOP.assertWithinBudget();
             return new Reply(response.status(), Json.MAPPER.readTree(bytes.toByteArray()));
         }
 

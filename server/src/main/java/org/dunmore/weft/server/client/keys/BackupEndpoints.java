@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.keys;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,8 +56,8 @@ final class BackupEndpoints {
 
     void addRoutes(SessionRouter routes) {
         routes.addWriteRoute("POST", "/room_keys/version", this::createVersion);
-        routes.addRoute("GET", "/room_keys/version", this::getVersion);
-        routes.addRoute("GET", "/room_keys/version/{version}", this::getVersion);
+        routes.addAsyncRoute("GET", "/room_keys/version", this::getVersion);
+        routes.addAsyncRoute("GET", "/room_keys/version/{version}", this::getVersion);
         routes.addWriteRoute("PUT", "/room_keys/version/{version}", this::updateVersion);
         routes.addAsyncWriteRoute("DELETE", "/room_keys/version/{version}", this::deleteVersion);
         for (String suffix : List.of("", "/{roomId}", "/{roomId}/{sessionId}")) {
@@ -83,9 +84,10 @@ final class BackupEndpoints {
         return Response.fromJson(Map.of(VERSION, version));
     }
 
-    private Response getVersion(Request request, Session session) {
+    private CompletableFuture<Response> getVersion(Request request, Session session) {
         Backup backup = getBackup(session, request.findPathParameter(VERSION));
-        return Response.fromJson(readVersion(backup).setAll(renderSummary(backup)));
+        ObjectNode row = readVersion(backup);
+        return renderSummary(backup).thenApply(summary -> Response.fromJson(row.setAll(summary)));
     }
 
     private Response updateVersion(Request request, Session session) {
@@ -152,23 +154,33 @@ final class BackupEndpoints {
         }
         Map<List<String>, JsonNode> keysByPath = new LinkedHashMap<>();
         collectKeys(parsePath(request), JsonFields.parseBody(request), keysByPath);
-        int storedCount = streamBackups(session)
-                .mapToInt(stored -> keys.getSummary(stored).rowCount())
-                .sum();
-        if (storedCount + keysByPath.size() > MAX_KEYS_PER_USER) {
-            throw MatrixException.createTooLargeError(
-                    "the user's backups have " + storedCount + " keys; the limit is " + MAX_KEYS_PER_USER);
-        }
-        return SlicedLoop.runActions(
+        return requireSpace(session, keysByPath.size())
+                .thenCompose(_ -> SlicedLoop.runActions(
                         context,
                         keysByPath.entrySet(),
-                        entry -> keys.mergeKey(backup, entry.getKey(), entry.getValue()))
-                .thenApply(_ -> Response.fromJson(renderSummary(backup)));
+                        entry -> keys.mergeKey(backup, entry.getKey(), entry.getValue())))
+                .thenCompose(_ -> renderSummary(backup))
+                .thenApply(Response::fromJson);
+    }
+
+    private CompletableFuture<Void> requireSpace(Session session, int addedCount) {
+        List<Integer> counts = new ArrayList<>();
+        return SlicedLoop.runSteps(
+                        context,
+                        streamBackups(session).toList(),
+                        backup -> keys.loadSummary(backup).thenAccept(summary -> counts.add(summary.rowCount())))
+                .thenRun(() -> {
+                    int storedCount = counts.stream().mapToInt(Integer::intValue).sum();
+                    if (storedCount + addedCount > MAX_KEYS_PER_USER) {
+                        throw MatrixException.createTooLargeError(
+                                "the user's backups have " + storedCount + " keys; the limit is " + MAX_KEYS_PER_USER);
+                    }
+                });
     }
 
     private CompletableFuture<Response> deleteKeys(Request request, Session session) {
         Backup backup = getBackup(session, request.getQueryParameter(VERSION));
-        return keys.deleteKeys(backup, parsePath(request)).thenApply(_ -> Response.fromJson(renderSummary(backup)));
+        return keys.deleteKeys(backup, parsePath(request)).thenCompose(_ -> renderSummary(backup)).thenApply(Response::fromJson);
     }
 
     private static void collectKeys(List<String> path, JsonFields body, Map<List<String>, JsonNode> keysByPath) {
@@ -214,11 +226,10 @@ final class BackupEndpoints {
         return requireNonNull(versions.findLocal(backup.userId(), backup.version()));
     }
 
-    private ObjectNode renderSummary(Backup backup) {
-        BackupKeys.Summary summary = keys.getSummary(backup);
-        return JsonFields.createObject()
+    private CompletableFuture<ObjectNode> renderSummary(Backup backup) {
+        return keys.loadSummary(backup).thenApply(summary -> JsonFields.createObject()
                 .put("count", summary.rowCount())
-                .put("etag", Long.toHexString(summary.digest()));
+                .put("etag", Long.toHexString(summary.digest())));
     }
 
     private static ObjectNode parseVersion(JsonFields body) {

@@ -1,12 +1,13 @@
 package org.dunmore.weft.server.client.keys;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
@@ -37,7 +38,7 @@ final class BackupKeys {
 
     private final ServerContext context;
     private final ChunkTable rows;
-    private final Map<Backup, Summary> summaries = new LruMap<>(MAX_CACHED_BACKUPS);
+    private final Map<Backup, SummaryScan> scans = new LruMap<>(MAX_CACHED_BACKUPS);
 
     /** One version of a user's backup. A <i>path</i> in it is empty, a room ID, or a room ID and a session ID. */
     record Backup(String userId, String version) {
@@ -65,15 +66,15 @@ final class BackupKeys {
                 context.gateway().getReplicatedStore(),
                 Table.BACKUP_KEYS,
                 key -> Backup.read(new ByteReader(key)).userId());
-        rows.addReturnListener(key -> summaries.remove(Backup.read(new ByteReader(key))));
+        rows.addReturnListener(key -> scans.remove(Backup.read(new ByteReader(key))));
     }
 
-    Summary getSummary(Backup backup) {
-        if (!summaries.containsKey(backup)) {
-            summaries.put(backup, new Summary(0, 0));
-            rows.streamKeys(backup.createPrefix(List.of())).forEach(key -> updateSummary(backup, key, 1));
-        }
-        return requireNonNull(summaries.get(backup));
+    /** Reads the keys in slices, unless their summary is cached. */
+    CompletableFuture<Summary> loadSummary(Backup backup) {
+        Supplier<SummaryScan> currentScan = () -> scans.computeIfAbsent(backup, SummaryScan::new);
+        Stream<SummaryScan> steps = Stream.generate(currentScan).takeWhile(scan -> !scan.isFinished);
+        return SlicedLoop.runActions(context, steps::iterator, SummaryScan::readPage)
+                .thenApply(_ -> currentScan.get().summary);
     }
 
     @Nullable
@@ -123,7 +124,38 @@ final class BackupKeys {
     }
 
     private void updateSummary(Backup backup, byte[] key, int countDifference) {
-        summaries.computeIfPresent(backup, (_, summary) -> summary.toggleRow(key, countDifference));
+        SummaryScan scan = scans.get(backup);
+        if (scan != null && scan.hasPassed(key)) {
+            scan.summary = scan.summary.toggleRow(key, countDifference);
+        }
+    }
+
+    /** The summary of the keys that a scan has passed. */
+    private final class SummaryScan {
+        private static final int PAGE_SIZE = 256;
+
+        private final byte[] prefix;
+        private Summary summary = new Summary(0, 0);
+        private byte[] lastKey;
+        private boolean isFinished;
+
+        SummaryScan(Backup backup) {
+            prefix = backup.createPrefix(List.of());
+            lastKey = prefix;
+        }
+
+        boolean hasPassed(byte[] key) {
+            return isFinished || Arrays.compareUnsigned(key, lastKey) <= 0;
+        }
+
+        void readPage() {
+            List<byte[]> keys = rows.listKeys(prefix, lastKey, PAGE_SIZE);
+            for (byte[] key : keys) {
+                summary = summary.toggleRow(key, 1);
+                lastKey = key;
+            }
+            isFinished = keys.size() < PAGE_SIZE;
+        }
     }
 
     private final class KeyRenderer implements Response.ChunkSource {
