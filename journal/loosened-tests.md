@@ -18,7 +18,7 @@ A review of the history found tests whose limits or inputs had changed after a f
 | Test | Old assertion | Why it was wrong | What replaces it |
 |---|---|---|---|
 | `BlockedPairTest` (54be1e44) | A blocked pair is dialed at least 8 times a minute | A pair that has a relayed connection needs no dial, and has none | The minimum holds without relays. The maximum and the delivery time hold in both runs |
-| `ConnectionPlannerTest` (56647967) | Over three of six servers ping a lost member | A server that awaits a response needs no ping. Three ping, and the others time out first | Each of the six has pinged or disconnected |
+| `ConnectionPlannerTest` (56647967) | Over three of six servers ping a lost member | A server that awaits a response needs no ping. Three ping, and the others time out first | At least three ping, and the others have disconnected |
 | `BranchMemoryTest` (e65f8cf4) | 500 forks add under 20 bytes each to an empty room | It counted the 1,000 events' pages in the bounded page cache: 73 bytes a fork with the default cache, 16 with a small one | The same limit, against a room of as many events, with a cache that the forks exceed |
 | `scripts/test-rebuild.sh` (0a6c1bf4) | A server on a nearly full disk serves or exits | A disk that fills just after the rebuild gives the documented 503. The outage itself is DATA-31 | It accepts that 503, and still compares all data once space is freed |
 | `DiskBudgetTest` (53760e6f) | A leave arrives without its evicted messages | That answer skipped five messages for good | No message is skipped. The late leave is DATA-11, with its own test |

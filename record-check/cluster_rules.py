@@ -9,8 +9,7 @@ from typing import Any
 from checker import Checker
 from cluster import parse_server_index
 from connection import SLIDING_PATH
-from event_graph import LEVELS_TYPE, REDACTION_TYPE, SEAL_TYPE, GraphEvent
-from room_model import RoomModel
+from event_graph import LEVELS_TYPE, REDACTION_TYPE, SEAL_TYPE
 
 # The time in which a server must notice that space was freed.
 DISK_RESUME_SECONDS = 5
@@ -43,17 +42,6 @@ def is_refused_by_full_disk(checker: Checker, request: tuple[Any, ...]) -> bool:
             and start_time <= fault["end_time"] + DISK_RESUME_SECONDS
             for fault in checker.record["faults"]
         )
-    )
-
-
-def is_canceled_join(model: RoomModel, join: GraphEvent) -> bool:
-    """Returns whether a concurrent ban or kick is the user's current membership, so that they may read nothing."""
-    current = model.state.get(f"{join.type}|{join.state_key}")
-    return bool(
-        current
-        and current.membership in ("ban", "leave")
-        and current.event_id in model.graph.events
-        and not model.graph.is_in_past(join.event_id, current.event_id)
     )
 
 
@@ -140,7 +128,7 @@ def check_cluster(checker: Checker) -> None:
             parse_server_index(event.sender)
             for event_id in model.held
             for event in [model.graph.events[event_id]]
-            if event.content.get("membership") == "join" and not is_canceled_join(model, event)
+            if event.content.get("membership") == "join"
         }
         # An origin erases an edit only after the erasure of its original.
         erased_ids = {event_id for server in model.servers.values() for event_id in server["erased"]}

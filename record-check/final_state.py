@@ -53,9 +53,7 @@ def find_divergence(recorder: Recorder) -> dict[str, Any]:
             if reference
             else {}
         )
-        joined = (
-            {user.user_id for user in recorder.users if user.user_id in joined} if recorder.options.hostile else joined
-        )
+        joined = {user_id for user_id in joined if user_id.partition(":")[2] != recorder.record["hostile_name"]}
         digests = recorder.cluster.get_digests(
             room_id, {user.server for user in recorder.users if user.user_id in believers | set(joined)} | set(members)
         )

@@ -86,6 +86,7 @@ class Operator:
             if issues_keys:
                 self.issue_key(index)
                 self.cluster.replace_data(index, None)
+                (self.cluster.directory / f"servers/{index}/first-start").touch()
         self.cluster.start_servers(list(settings))
 
     def recover_log(self, index: int) -> bool:

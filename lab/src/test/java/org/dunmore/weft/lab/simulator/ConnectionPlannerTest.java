@@ -129,8 +129,8 @@ class ConnectionPlannerTest {
         List<SimulatedServer> otherServers = sites.west.stream()
                 .filter(server -> !pingSenders.contains(server))
                 .toList();
+        assertThat(sites.west).filteredOn(pingSenders::contains).hasSizeGreaterThanOrEqualTo(3);
         sites.fixture.simulation().runFor(2500);
-        assertThat(sites.west).anyMatch(server -> !otherServers.contains(server));
         assertThat(otherServers)
                 .noneMatch(server -> server.getNode().getPeerStatuses().stream()
                         .anyMatch(peer -> peer.connected() && peer.name().equals(member.getName())));

@@ -2,14 +2,17 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
     private static final long LIFETIME_MILLIS = 60_000;
@@ -96,6 +99,23 @@ class RetentionTest {
     }
 
     @Test
+    @ExpectedToFail(value = "an erasure waits only 30 days for a member", withExceptions = AssertionError.class)
+    void serverThatIsAbsentForOverThirtyDaysGetsItsUnreadMessage() {
+        fixture.awaitEvent(2, setPolicy(0));
+        simulation.selectServers(0, 2).forEach(SimulatedServer::kill);
+        EventId messageId = fixture.sendMessage(1);
+        simulation.checker.erasures.exemptEvent(messageId);
+        simulation.runFor(QUARANTINE_MILLIS);
+        addRunningTime(1, Duration.ofDays(30));
+        simulation.runFor(QUARANTINE_MILLIS);
+
+        fixture.getServer(2).start();
+        fixture.awaitEvent(2, messageId);
+
+        assertThat(fixture.isErased(2, messageId)).isFalse();
+    }
+
+    @Test
     void policyThatAHealCancelsDestroysNothing() {
         fixture.awaitEvent(
                 1,
@@ -114,6 +134,20 @@ class RetentionTest {
         simulation.runFor(5 * QUARANTINE_MILLIS);
         assertThat(listShowingServers(messageId)).containsExactly(0, 1, 2);
         assertThat(fixture.isErased(1, messageId)).isFalse();
+    }
+
+    /** Advances the stored clock, because simulating so long a time takes many minutes. */
+    private void addRunningTime(int index, Duration duration) {
+        ServerProcess process = fixture.getServer(index).getProcess();
+        process.runTask(() -> {
+            byte[] key = Table.RUNNING_TIME.createKey();
+            ByteBuffer value = ByteBuffer.wrap(process.disk.get(key).clone());
+            process.disk.put(
+                    key,
+                    value.putLong(0, value.getLong(0) + duration.toMillis()).array());
+        });
+        fixture.sendMessage(index);
+        fixture.restartServer(index, _ -> {});
     }
 
     private EventId setPolicy(int index) {

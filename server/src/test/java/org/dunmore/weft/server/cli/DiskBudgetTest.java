@@ -248,6 +248,7 @@ class DiskBudgetTest extends FederationFixture {
                         .map(event -> event.path("event_id").asString()))
                 .hasSize(2)
                 .startsWith(firstId);
+        assertThat(timeline.at("/events/1/content/membership").asString()).isEqualTo("leave");
     }
 
     @Test

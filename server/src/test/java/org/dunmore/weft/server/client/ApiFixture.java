@@ -141,8 +141,8 @@ final class ApiFixture implements TimeSource, CommitGate {
         awaitIdleLoop();
         KeyValueStore meteredStore = EVENT_LOOP.meterStore(store);
         rooms = new RoomRegistry(meteredStore, identity, () -> nowMillis + eventClockOffsetMillis);
-        gateway.replicatedStore =
-                new ReplicatedStore(meteredStore, identity, DataLoss.isStoredSinceUpgrade(store), new Random()::nextLong);
+        gateway.replicatedStore = new ReplicatedStore(
+                meteredStore, identity, DataLoss.isStoredSinceUpgrade(store), new Random()::nextLong);
         gateway.observeRooms(rooms);
         api = new ClientApi(new ServerContext(
                 config,

@@ -170,7 +170,8 @@ final class BackupEndpoints {
                         streamBackups(session).toList(),
                         backup -> keys.loadSummary(backup).thenAccept(summary -> counts.add(summary.rowCount())))
                 .thenRun(() -> {
-                    int storedCount = counts.stream().mapToInt(Integer::intValue).sum();
+                    int storedCount =
+                            counts.stream().mapToInt(Integer::intValue).sum();
                     if (storedCount + addedCount > MAX_KEYS_PER_USER) {
                         throw MatrixException.createTooLargeError(
                                 "the user's backups have " + storedCount + " keys; the limit is " + MAX_KEYS_PER_USER);
@@ -180,7 +181,9 @@ final class BackupEndpoints {
 
     private CompletableFuture<Response> deleteKeys(Request request, Session session) {
         Backup backup = getBackup(session, request.getQueryParameter(VERSION));
-        return keys.deleteKeys(backup, parsePath(request)).thenCompose(_ -> renderSummary(backup)).thenApply(Response::fromJson);
+        return keys.deleteKeys(backup, parsePath(request))
+                .thenCompose(_ -> renderSummary(backup))
+                .thenApply(Response::fromJson);
     }
 
     private static void collectKeys(List<String> path, JsonFields body, Map<List<String>, JsonNode> keysByPath) {
@@ -227,9 +230,10 @@ final class BackupEndpoints {
     }
 
     private CompletableFuture<ObjectNode> renderSummary(Backup backup) {
-        return keys.loadSummary(backup).thenApply(summary -> JsonFields.createObject()
-                .put("count", summary.rowCount())
-                .put("etag", Long.toHexString(summary.digest())));
+        return keys.loadSummary(backup)
+                .thenApply(summary -> JsonFields.createObject()
+                        .put("count", summary.rowCount())
+                        .put("etag", Long.toHexString(summary.digest())));
     }
 
     private static ObjectNode parseVersion(JsonFields body) {
