@@ -191,7 +191,7 @@ public final class Node implements Protocol, RoomGateway {
                 () -> requireNonNull(eraser),
                 this::getMailbox);
         logHost = new LogHost(context, peers::isStorageAvailable);
-        serverLog = new ServerLog(context, peers, replicator, recovery);
+        serverLog = new ServerLog(context, peers, replicator, outbox, recovery);
         mailbox = new Mailbox(context, peers, serverLog, recovery);
         reports = new ReportExchange(context, peers);
         SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable, serverLog);

@@ -2,7 +2,10 @@ package org.dunmore.weft.federation.serverlog;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomTombstone;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
@@ -20,6 +23,10 @@ final class ChunkImporter {
     private final ChunkIndex index;
     private final Replicator replicator;
     private final BiConsumer<Room, RoomChunk> importListener;
+
+    /** The rooms of which a pass has left a chunk waiting. */
+    private final Set<RoomId> waitingRoomIds = new HashSet<>();
+
     private boolean passDue;
     private @Nullable RoomChunk currentChunk;
     private @Nullable OfflinePackImport currentImport;
@@ -35,6 +42,11 @@ final class ChunkImporter {
 
     void requestPass() {
         passDue = true;
+    }
+
+    /** A chunk of {@code room} may have waited for the events that a member has returned. */
+    void handleAppended(Room room) {
+        passDue |= waitingRoomIds.remove(room.getId());
     }
 
     boolean hasWork() {
@@ -55,6 +67,7 @@ final class ChunkImporter {
             if (failure == null) {
                 finishImport(chunk);
             } else {
+                waitingRoomIds.add(chunk.roomId());
                 LOG.debug("Cannot yet import {}: {}", chunk, failure);
             }
         }
@@ -74,6 +87,8 @@ final class ChunkImporter {
                 currentImport =
                         new OfflinePackImport(replicator.openReplica(chunk.roomId()), context.getServerName(), pack);
             }
+        } else {
+            waitingRoomIds.add(chunk.roomId());
         }
     }
 

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.serverlog;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -16,9 +18,17 @@ record ChunkIndex(KeyValueStore store) {
     private static final int RETURNED = 1;
     private static final int CHUNKS = 2;
     private static final int GAPS = 3;
+    private static final int SKIPPED_RANGES = 4;
+    private static final int RECEIPTS = 5;
 
     /** Positions whose chunk was deleted, and that a new one must cover. */
     record Gap(int startPosition, int endPosition) {}
+
+    /** Positions that are in no chunk because members hold them. The chunks that follow are the room's <em>tail</em>. It may be empty. */
+    record SkippedRange(int startPosition, int endPosition) {}
+
+    /** The member {@code serverName} has confirmed that it stores the event at {@code position}. */
+    record Receipt(String serverName, int position) {}
 
     /** Treats every chunk as returned if this table is new. The rebuild of a damaged store drops it, and changes positions. */
     void initializeIndex() {
@@ -77,13 +87,65 @@ record ChunkIndex(KeyValueStore store) {
         addGap(room, new Gap(chunks.getLast().startPosition(), chunks.getFirst().endPosition()));
     }
 
-    /** Deletes all chunks and gaps of {@code room}. */
+    /** Deletes all rows of {@code room}, and its chunks. */
     void deleteRoom(Room room) {
-        listChunksBefore(room, Integer.MAX_VALUE, Integer.MAX_VALUE).forEach(chunk -> chunk.deleteParts(store));
-        for (int section : new int[] {CHUNKS, GAPS}) {
-            store.listKeys(Table.ROOM_ARCHIVE.createKey(section, room.getNumber()))
-                    .forEach(store::delete);
+        deleteTail(room, 0);
+        store.delete(createKey(RECEIPTS, room, 0));
+    }
+
+    /** Deletes the skipped range, and the chunks and gaps from {@code startPosition} on. */
+    void deleteTail(Room room, int startPosition) {
+        for (byte[] key : listKeysFrom(CHUNKS, room, startPosition)) {
+            RoomChunk.read(new ByteReader(requireNonNull(store.get(key)))).deleteParts(store);
+            store.delete(key);
         }
+        listKeysFrom(GAPS, room, startPosition).forEach(store::delete);
+        removeSkippedRange(room);
+    }
+
+    private List<byte[]> listKeysFrom(int section, Room room, int startPosition) {
+        return store.listKeys(
+                createKey(section, room, startPosition), createKey(section, room, Integer.MAX_VALUE), Integer.MAX_VALUE);
+    }
+
+    @Nullable
+    SkippedRange findSkippedRange(Room room) {
+        byte[] value = store.get(createKey(SKIPPED_RANGES, room, 0));
+        return value == null
+                ? null
+                : new SkippedRange(ByteReader.getInt(value, 0), ByteReader.getInt(value, Integer.BYTES));
+    }
+
+    void putSkippedRange(Room room, SkippedRange range) {
+        store.put(
+                createKey(SKIPPED_RANGES, room, 0),
+                new ByteWriter()
+                        .writeInt(range.startPosition)
+                        .writeInt(range.endPosition)
+                        .toByteArray());
+    }
+
+    void removeSkippedRange(Room room) {
+        store.delete(createKey(SKIPPED_RANGES, room, 0));
+    }
+
+    @Nullable
+    Receipt findReceipt(Room room) {
+        byte[] value = store.get(createKey(RECEIPTS, room, 0));
+        if (value == null) {
+            return null;
+        }
+        ByteReader in = new ByteReader(value);
+        return new Receipt(in.readTrustedString(), in.readInt());
+    }
+
+    void putReceipt(Room room, Receipt receipt) {
+        store.put(
+                createKey(RECEIPTS, room, 0),
+                new ByteWriter()
+                        .writeString(receipt.serverName)
+                        .writeInt(receipt.position)
+                        .toByteArray());
     }
 
     void addGap(Room room, Gap gap) {
@@ -114,12 +176,13 @@ record ChunkIndex(KeyValueStore store) {
                 .toList();
     }
 
-    /** Returns the position below which every event is in a chunk or a gap. */
+    /** Returns the position below which every event is in a chunk, a gap or the skipped range. */
     int getEndPosition(Room room) {
         Gap gap = findLastGap(room);
         List<RoomChunk> last = listChunksBefore(room, Integer.MAX_VALUE, 1);
+        SkippedRange skipped = findSkippedRange(room);
         return Math.max(
-                gap == null ? 0 : gap.endPosition,
+                Math.max(gap == null ? 0 : gap.endPosition, skipped == null ? 0 : skipped.endPosition),
                 last.isEmpty() ? 0 : last.getFirst().endPosition());
     }
 

@@ -17,6 +17,7 @@ import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.serverlog.LogQuota;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -24,13 +25,20 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.PackCodec;
 
-/** Keeps the events of the rooms that no other live server holds in the server log, as chunks. */
+/**
+ * Keeps the events that no other live server holds in the server log, as chunks: all of a room without another holder, and
+ * the <em>tail</em> of a room whose members are unreachable. A tail starts at the first event that no member provably holds.
+ */
 final class RoomArchive {
     private static final long APPEND_DELAY_MILLIS = 500;
     private static final long STORAGE_POLL_MILLIS = 5000;
     private static final int TARGET_EVENT_COUNT = 256;
     private static final int TARGET_CONTENT_BYTES = 128 << 10;
     private static final int STEPS_PER_TASK = 8;
+    private static final long ISOLATION_CHECK_DELAY_MILLIS = 1000;
+
+    /** Tails wait while this many rows of chunks have no copy. Without a connected replica the limit is 1, which causes a dial. */
+    private static final int MAX_UNCOPIED_ROW_COUNT = 256;
 
     // This many small chunks at the end of a room are merged.
     private static final int MAX_SMALL_CHUNK_COUNT = 32;
@@ -38,11 +46,19 @@ final class RoomArchive {
 
     private final NodeContext context;
     private final BooleanSupplier storageAvailable;
+    private final BooleanSupplier replicaConnected;
     private final Consumer<RoomId> importListener;
     private final AbsentServers absentServers;
     private final ChunkIndex index;
     private final ChunkImporter importer;
+    private final MemberCopies memberCopies;
     private final Alarm alarm;
+    private final Alarm isolationAlarm;
+    private final Set<RoomId> isolatedRoomIds = new HashSet<>();
+
+    /** The rooms whose tail waits for {@link #mayExtendTails}. */
+    private final Set<RoomId> throttledRoomIds = new LinkedHashSet<>();
+
     private final SequencedSet<RoomId> appendedRoomIds = new LinkedHashSet<>();
     private final SequencedSet<RoomId> gapRoomIds = new LinkedHashSet<>();
     private final Set<RoomId> unarchivedRoomIds = new HashSet<>();
@@ -55,16 +71,21 @@ final class RoomArchive {
     RoomArchive(
             NodeContext context,
             BooleanSupplier storageAvailable,
+            BooleanSupplier replicaConnected,
             Directory directory,
             Replicator replicator,
+            Outbox outbox,
             Consumer<RoomId> importListener) {
         this.context = context;
         this.storageAvailable = storageAvailable;
+        this.replicaConnected = replicaConnected;
         this.importListener = importListener;
         absentServers = new AbsentServers(context.scheduler(), context.store(), storageAvailable, directory);
         index = new ChunkIndex(context.store());
         importer = new ChunkImporter(context, index, replicator, this::handleImported);
         alarm = new Alarm(context.scheduler(), this::runSteps);
+        memberCopies = new MemberCopies(context, directory, replicator, outbox, absentServers, this::handleReceipt);
+        isolationAlarm = new Alarm(context.scheduler(), this::detectIsolationChanges);
     }
 
     void startArchiving() {
@@ -95,6 +116,23 @@ final class RoomArchive {
         if (hasQuotaGrown) {
             unarchivedRoomIds.stream().map(this::getRoom).forEach(this::handleAppended);
         }
+        if (!throttledRoomIds.isEmpty() && mayExtendTails()) {
+            appendedRoomIds.addAll(throttledRoomIds);
+            throttledRoomIds.clear();
+            alarm.wakeNow();
+        }
+    }
+
+    void handlePeerChanged() {
+        isolationAlarm.wakeAfter(ISOLATION_CHECK_DELAY_MILLIS);
+    }
+
+    private void detectIsolationChanges() {
+        for (Room room : context.rooms().getRooms()) {
+            if (memberCopies.isIsolated(room) != isolatedRoomIds.contains(room.getId())) {
+                handleAppended(room);
+            }
+        }
     }
 
     boolean isImporting() {
@@ -107,7 +145,7 @@ final class RoomArchive {
     }
 
     boolean isIdle() {
-        return !hasWork() && !isRewriting();
+        return !hasWork() && !isRewriting() && throttledRoomIds.isEmpty();
     }
 
     private boolean hasWork() {
@@ -129,7 +167,21 @@ final class RoomArchive {
         gapRoomIds.remove(room.getId());
         stalledGapRoomIds.remove(room.getId());
         unarchivedRoomIds.remove(room.getId());
+        isolatedRoomIds.remove(room.getId());
+        throttledRoomIds.remove(room.getId());
+        memberCopies.cancelRequest(room);
         index.deleteRoom(room);
+    }
+
+    /** Deletes the tail if it has no own event after {@code position}, which a member has confirmed. */
+    private void handleReceipt(Room room, int position) {
+        ChunkIndex.SkippedRange skipped = index.findSkippedRange(room);
+        if (skipped != null
+                && !needsArchive(room)
+                && position >= Math.min(memberCopies.findLastOwnPosition(room), index.getEndPosition(room) - 1)) {
+            index.deleteTail(room, skipped.endPosition());
+        }
+        handleAppended(room);
     }
 
     private void handleAppended(Room room) {
@@ -163,9 +215,10 @@ final class RoomArchive {
             index.addChunk(room, chunk);
         } else if (!index.listChunksBefore(room, chunk.startPosition() + 1, 1).contains(chunk)) {
             chunk.deleteParts(context.store());
-            if (needsArchive(room)) {
-                index.addGap(room, new ChunkIndex.Gap(endPosition, room.getLength()));
+            if (needsArchive(room) || openTail(room)) {
+                index.addGap(room, new ChunkIndex.Gap(index.getEndPosition(room), room.getLength()));
                 gapRoomIds.add(room.getId());
+                handleAppended(room);
             }
         }
     }
@@ -221,29 +274,99 @@ final class RoomArchive {
     }
 
     private void extendArchive(Room room) {
-        int startPosition = needsArchive(room) ? index.getEndPosition(room) : room.getLength();
-        if (startPosition == room.getLength()) {
+        importer.handleAppended(room);
+        boolean isIsolated = memberCopies.isIsolated(room);
+        if (isIsolated) {
+            isolatedRoomIds.add(room.getId());
+        } else {
+            isolatedRoomIds.remove(room.getId());
+        }
+        ChunkIndex.SkippedRange skipped = index.findSkippedRange(room);
+        if (needsArchive(room)) {
+            if (skipped == null) {
+                appendChunk(room);
+            } else {
+                fillSkippedRange(room, skipped);
+            }
+        } else if (!isIsolated) {
+            if (skipped != null || memberCopies.isReceiptDue(room)) {
+                memberCopies.requestReceipt(room);
+            }
+        } else if (openTail(room)) {
+            if (mayExtendTails()) {
+                appendChunk(room);
+            } else if (index.getEndPosition(room) < room.getLength()) {
+                throttledRoomIds.add(room.getId());
+            }
+        }
+    }
+
+    /** Returns whether {@code room} has a tail. It gets one if the archive lacks an own event that no member provably holds. */
+    private boolean openTail(Room room) {
+        if (index.findSkippedRange(room) != null) {
+            return true;
+        }
+        int endPosition = index.getEndPosition(room);
+        int startPosition = memberCopies.findLastOwnPosition(room) < endPosition
+                ? room.getLength()
+                : Math.max(endPosition, memberCopies.findUnconfirmedStart(room));
+        if (startPosition < room.getLength()) {
+            index.putSkippedRange(room, new ChunkIndex.SkippedRange(endPosition, startPosition));
+        }
+        return startPosition < room.getLength();
+    }
+
+    private boolean mayExtendTails() {
+        return context.store().getIndex().getUncopiedCounts().getOrDefault(Table.ROOM_CHUNKS, 0)
+                < (replicaConnected.getAsBoolean() ? MAX_UNCOPIED_ROW_COUNT : 1);
+    }
+
+    private void fillSkippedRange(Room room, ChunkIndex.SkippedRange skipped) {
+        int startPosition = skipped.startPosition();
+        if (startPosition == skipped.endPosition()) {
+            index.removeSkippedRange(room);
+        } else if (writeChunkWithinQuota(room, startPosition, skipped.endPosition())) {
+            int endPosition =
+                    index.listChunksBefore(room, startPosition + 1, 1).getFirst().endPosition();
+            index.putSkippedRange(room, new ChunkIndex.SkippedRange(endPosition, skipped.endPosition()));
+        } else {
             return;
         }
-        LogQuota quota = context.store().getIndex().getQuota();
-        String account = getAccount(room.getEvent(startPosition).getSender());
-        if (!quota.hasSpace(account)) {
-            unarchivedRoomIds.add(room.getId());
+        appendedRoomIds.add(room.getId());
+    }
+
+    private void appendChunk(Room room) {
+        int startPosition = index.getEndPosition(room);
+        if (startPosition == room.getLength() || !writeChunkWithinQuota(room, startPosition, room.getLength())) {
             return;
         }
-        if (room.hasTombstone() && !room.awaitsOwnEvents()) {
-            // After a loss, the tombstone would discard the chunks of this copy.
-            context.rooms().deleteTombstone(room.getId());
-        }
-        quota.chargeWrites(account, () -> writeChunk(room, startPosition, room.getLength()));
         if (index.getEndPosition(room) < room.getLength()) {
             appendedRoomIds.add(room.getId());
             return;
         }
         List<RoomChunk> last = index.listChunksBefore(room, Integer.MAX_VALUE, MAX_SMALL_CHUNK_COUNT);
-        if (last.size() == MAX_SMALL_CHUNK_COUNT && last.stream().allMatch(RoomArchive::isSmall)) {
+        ChunkIndex.SkippedRange skipped = index.findSkippedRange(room);
+        if (last.size() == MAX_SMALL_CHUNK_COUNT
+                && last.stream().allMatch(RoomArchive::isSmall)
+                && (skipped == null || last.getLast().startPosition() >= skipped.endPosition())) {
             rewriteChunks(room, last);
         }
+    }
+
+    /** Returns false if the quota has no space for the chunk. */
+    private boolean writeChunkWithinQuota(Room room, int startPosition, int limitPosition) {
+        LogQuota quota = context.store().getIndex().getQuota();
+        String account = getAccount(room.getEvent(startPosition).getSender());
+        if (!quota.hasSpace(account)) {
+            unarchivedRoomIds.add(room.getId());
+            return false;
+        }
+        if (room.hasTombstone() && !room.awaitsOwnEvents()) {
+            // After a loss, the tombstone would discard the chunks of this copy.
+            context.rooms().deleteTombstone(room.getId());
+        }
+        quota.chargeWrites(account, () -> writeChunk(room, startPosition, limitPosition));
+        return true;
     }
 
     /** Returns the end position of the new chunk, which is at most {@code limitPosition}. */
@@ -263,9 +386,7 @@ final class RoomArchive {
 
     /** Returns whether this server has written in {@code room}, and each other joined server is absent. */
     private boolean needsArchive(Room room) {
-        return room.getServers().getJoinedServers().stream()
-                        .allMatch(name -> name.equals(context.getServerName()) || absentServers.containsName(name))
-                && room.getServers().findLatestBranch(context.getServerName()) != null;
+        return !memberCopies.hasHolder(room) && memberCopies.findLastOwnPosition(room) >= 0;
     }
 
     /** Another server can create any number of users, so they share its account. */

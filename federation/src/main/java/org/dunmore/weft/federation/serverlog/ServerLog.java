@@ -21,6 +21,7 @@ import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.core.serverlog.RecoveryKey;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
@@ -104,7 +105,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private long lastConnectedMillis = Scheduler.DISTANT_PAST;
     private long nextCheckMillis;
 
-    public ServerLog(NodeContext context, PeerManager peers, Replicator replicator, RoomRecovery recovery) {
+    public ServerLog(NodeContext context, PeerManager peers, Replicator replicator, Outbox outbox, RoomRecovery recovery) {
         this.context = context;
         this.peers = peers;
         this.recovery = recovery;
@@ -117,7 +118,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         recoveryKeys = new RecoveryKeys(store, () -> handleChange(RecordId.HEADER));
         lockedLogs = new LockedLogs(context, recovery::suspectLoss);
         archive = new RoomArchive(
-                context, peers::isStorageAvailable, peers.getDirectory(), replicator, this::detectReturnedEvents);
+                context, peers::isStorageAvailable, () -> streamSelected().anyMatch(replica -> replica.peer.isConnected()), peers.getDirectory(), replicator, outbox, this::detectReturnedEvents);
         uploadBudget = new UploadBudget(context, replicas.values(), replicator::getLastBulkMillis);
         lastSource = peers.getDirectory().getPeer(context.getServerName());
         alarm = new Alarm(scheduler, this::advanceLog);
@@ -266,8 +267,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         }
     }
 
-    /** Takes note of a peer that may have become a candidate. */
+    /** Takes note of a peer that may have become a candidate, or a room's only reachable member. */
     public void handlePeerChanged() {
+        if (started) {
+            archive.handlePeerChanged();
+        }
         wakeAfter(BUSY_INTERVAL_MILLIS);
     }
 

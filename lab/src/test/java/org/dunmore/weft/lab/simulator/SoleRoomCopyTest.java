@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -11,10 +12,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
-/** A room that no other server holds is in the server log. */
+/** The events that no other server holds are in the server log. */
 class SoleRoomCopyTest {
     private final Simulation simulation = new Simulation(1, 3);
     private final SimulatedServer server = simulation.getServer(0);
@@ -55,9 +54,9 @@ class SoleRoomCopyTest {
         owner.putRows(0, 1, "account");
         owner.awaitReplication(60_000);
         fixture.getServer(1).kill();
-        fixture.sendMessage(0);
+        EventId messageId = fixture.sendMessage(0);
         simulation.runFor(600_000);
-        assertThat(countChunks()).isZero();
+        assertThat(listChunkStarts()).isNotEmpty().doesNotContain(0);
 
         if (isRevoked) {
             server.getProcess()
@@ -69,7 +68,10 @@ class SoleRoomCopyTest {
         }
         simulation.runFor(isRevoked ? 120_000 : 86_400_000);
 
-        assertThat(countChunks()).isPositive();
+        assertThat(listChunkStarts()).contains(0);
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        simulation.runFor(180_000);
+        assertThat(fixture.hasEvent(0, messageId)).as("the message has returned").isTrue();
     }
 
     @Test
@@ -100,9 +102,6 @@ class SoleRoomCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an unreachable server counts as a holder for a day",
-            withExceptions = AssertionFailedError.class)
     void messageSentWhileTheOtherServerIsDownSurvivesAWipe() {
         Fixture fixture = Fixture.createFixture(simulation, 2);
         owner.putRows(0, 1, "account");
@@ -120,11 +119,86 @@ class SoleRoomCopyTest {
                 .isTrue();
     }
 
+    @Test
+    void tailSurvivesAnErasureARestartAndTwoWipesBeforeTheOtherServerReturns() {
+        Fixture fixture = createReplicatedFixture();
+        fixture.sendMessages(0, 300);
+        fixture.awaitEvent(0, fixture.sendMessage(1));
+        fixture.getServer(1).kill();
+        EventId erasedId = fixture.sendMessage(0);
+        for (int count = 0; count < 40; count++) {
+            simulation.runFor(2000);
+            fixture.sendMessage(0);
+        }
+        fixture.restartServer(0, _ -> {});
+        simulation.runFor(30_000);
+        fixture.redactEvent(0, erasedId);
+        EventId lastId = fixture.sendMessages(0, 600);
+        simulation.runFor(30_000);
+
+        for (int count = 0; count < 2; count++) {
+            fixture.restartServer(0, SimulatedServer::wipeDisk);
+            simulation.runFor(120_000);
+        }
+        fixture.getServer(1).start();
+        simulation.runFor(300_000);
+
+        assertThat(List.of(0, 1))
+                .allMatch(index -> fixture.hasEvent(index, lastId) && fixture.isErased(index, erasedId));
+        assertThat(listChunkStarts()).isEmpty();
+    }
+
+    @Test
+    void tailOmitsConfirmedHistoryAndLeavesTheLogAfterTheHeal() {
+        Fixture fixture = createReplicatedFixture();
+        fixture.sendMessages(0, 1100);
+        simulation.runFor(90_000);
+        int confirmedLength = fixture.getRoom(0).getLength();
+
+        fixture.splitNetwork(1);
+        fixture.sendMessage(0);
+        simulation.runFor(60_000);
+        assertThat(listChunkStarts()).containsExactly(confirmedLength);
+
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(120_000);
+        assertThat(listChunkStarts()).isEmpty();
+    }
+
+    @Test
+    void tailIsReportedWithoutAReplicaAndCopiedWhenOneReturns() {
+        Fixture fixture = createReplicatedFixture();
+        fixture.getServer(1).kill();
+        fixture.getServer(2).kill();
+        EventId lastId = fixture.sendMessages(0, 1000);
+        simulation.runFor(60_000);
+        assertThat(owner.getLog().getStatus().uncopiedCounts()).containsKey(Table.ROOM_CHUNKS);
+
+        fixture.getServer(2).start();
+        simulation.runFor(120_000);
+        assertThat(owner.getLog().getStatus().getUncopiedCount()).isZero();
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        fixture.getServer(1).start();
+        simulation.runFor(300_000);
+
+        assertThat(fixture.hasEvent(0, lastId)).as("the message has returned").isTrue();
+    }
+
+    private Fixture createReplicatedFixture() {
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        owner.putRows(0, 1, "account");
+        owner.awaitReplication(60_000);
+        return fixture;
+    }
+
     private int countChunks() {
-        return server.getNode()
-                .getReplicatedStore()
-                .listKeys(Table.ROOM_CHUNKS.createKey())
-                .size();
+        return listChunkStarts().size();
+    }
+
+    private List<Integer> listChunkStarts() {
+        return server.getNode().getReplicatedStore().listKeys(Table.ROOM_CHUNKS.createKey()).stream()
+                .map(key -> Table.getKeyPart(key, 0))
+                .toList();
     }
 
     /** The rows stand for the chunks of one large room, which would take several times their size of heap. */

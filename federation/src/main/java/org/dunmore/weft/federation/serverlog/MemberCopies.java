@@ -1,0 +1,206 @@
+package org.dunmore.weft.federation.serverlog;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.Origin;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.gateway.Delivery;
+import org.dunmore.weft.federation.gateway.OfferDelivery;
+import org.dunmore.weft.federation.gateway.Outbox;
+import org.dunmore.weft.federation.peer.Directory;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomLink;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/** Which of this server's events another member provably holds: those in the past of its own events, or of one that it has confirmed. */
+final class MemberCopies {
+    /** A receipt is requested after this many own events, which bounds the held events that an outage adds to the server log. */
+    private static final int RECEIPT_INTERVAL_EVENTS = 1024;
+
+    /** An event is offered once it is this old, so that the offer causes no fetch. An unanswered offer is replaced after this time. */
+    private static final long OFFER_DELAY_MILLIS = 30_000;
+
+    /** The pending confirmation of the own event at {@code position}. */
+    private record Request(
+            Room room,
+            int position,
+            long dueMillis,
+            @Nullable OfferDelivery offer) {}
+
+    private final NodeContext context;
+    private final Directory directory;
+    private final Replicator replicator;
+    private final Outbox outbox;
+    private final AbsentServers absentServers;
+    private final ChunkIndex index;
+    private final ObjIntConsumer<Room> receiptListener;
+    private final Alarm alarm;
+    private final Map<RoomId, Request> requests = new LinkedHashMap<>();
+
+    /** {@code receiptListener} gets the position of each own event that a member has confirmed. */
+    MemberCopies(
+            NodeContext context,
+            Directory directory,
+            Replicator replicator,
+            Outbox outbox,
+            AbsentServers absentServers,
+            ObjIntConsumer<Room> receiptListener) {
+        this.context = context;
+        this.directory = directory;
+        this.replicator = replicator;
+        this.outbox = outbox;
+        this.absentServers = absentServers;
+        this.receiptListener = receiptListener;
+        index = new ChunkIndex(context.store());
+        alarm = new Alarm(context.scheduler(), this::sendOffers);
+    }
+
+    /** Returns whether {@code room} has another joined server that is not absent. */
+    boolean hasHolder(Room room) {
+        return room.getServers().getJoinedServers().stream().anyMatch(name -> isHolder(room, name));
+    }
+
+    /** Returns whether no other joined server of {@code room} is connected, and a dial of one has failed. */
+    boolean isIsolated(Room room) {
+        return streamMembers(room).noneMatch(Peer::isConnected)
+                && streamMembers(room).anyMatch(Peer::isUnreachable);
+    }
+
+    /** Returns the position of this server's last event in {@code room}, or -1. */
+    int findLastOwnPosition(Room room) {
+        Branch branch = room.getServers().findLatestBranch(context.getServerName());
+        return branch == null ? -1 : branch.getHeadPosition();
+    }
+
+    /** Returns a position after a cut point, below which members hold every event. It is the room's length if they hold all own events. */
+    int findUnconfirmedStart(Room room) {
+        int ownPosition = findLastOwnPosition(room);
+        if (ownPosition < 0) {
+            return room.getLength();
+        }
+        IntStream headPositions = room.getChains().getOrigins().stream()
+                .filter(origin -> isHolder(room, origin.getCertificate().name()))
+                .mapToInt(origin -> origin.getLatestBranch().getHeadPosition());
+        EventSet heldEvents = EventSet.computeCausalPast(
+                room,
+                IntStream.concat(headPositions, IntStream.of(findConfirmedPosition(room)))
+                        .filter(position -> position >= 0)
+                        .toArray());
+        if (heldEvents.contains(room.getEvent(ownPosition))) {
+            return room.getLength();
+        }
+        int position = heldEvents.findFirstGapBound();
+        while (heldEvents.contains(room.getEvent(position))) {
+            position++;
+        }
+        while (position > 0 && !room.getEvent(position - 1).isCutPoint()) {
+            position--;
+        }
+        return position;
+    }
+
+    /** Returns whether {@link #RECEIPT_INTERVAL_EVENTS} own events follow the last confirmed one. */
+    boolean isReceiptDue(Room room) {
+        Origin origin =
+                room.getChains().findOrigin(context.identity().certificate().key());
+        int sequence = origin == null ? 0 : origin.getLatestBranch().getHeadSequence();
+        if (sequence < RECEIPT_INTERVAL_EVENTS) {
+            return false;
+        }
+        int position = findConfirmedPosition(room);
+        return position < 0 || Math.abs(sequence - room.getEvent(position).getSequence()) >= RECEIPT_INTERVAL_EVENTS;
+    }
+
+    /** Has a connected member confirm the last own event, unless a request is pending. The request ends if no member is connected. */
+    void requestReceipt(Room room) {
+        int position = requests.containsKey(room.getId()) ? -1 : findLastOwnPosition(room);
+        if (position >= 0) {
+            long dueMillis = context.scheduler().getNow() + OFFER_DELAY_MILLIS;
+            requests.put(room.getId(), new Request(room, position, dueMillis, null));
+            alarm.wakeAt(dueMillis);
+        }
+    }
+
+    void cancelRequest(Room room) {
+        Request request = requests.remove(room.getId());
+        if (request != null && request.offer != null) {
+            outbox.cancelDelivery(request.offer);
+        }
+    }
+
+    private void sendOffers() {
+        long now = context.scheduler().getNow();
+        for (Request request : List.copyOf(requests.values())) {
+            if (request.dueMillis <= now) {
+                cancelRequest(request.room);
+                if (streamMembers(request.room).anyMatch(Peer::isConnected)) {
+                    requests.put(
+                            request.room.getId(),
+                            new Request(request.room, request.position, now + OFFER_DELAY_MILLIS, startOffer(request)));
+                }
+            }
+        }
+        requests.values().forEach(request -> alarm.wakeAt(request.dueMillis));
+    }
+
+    /** Returns null while the stream to each connected member has yet to reach the event. */
+    private @Nullable OfferDelivery startOffer(Request request) {
+        Room room = request.room;
+        RoomReplica replica = replicator.openReplica(room.getId());
+        List<RoomLink> links = replica.getLinks().stream()
+                .filter(link -> link.getPeer().isConnected()
+                        && isHolder(room, link.getPeer().getName()))
+                .toList();
+        boolean hasSubscriber = links.stream().anyMatch(link -> link.findHeldEvents() != null);
+        Peer member = links.stream()
+                .filter(link -> {
+                    EventSet heldEvents = link.findHeldEvents();
+                    return heldEvents == null ? !hasSubscriber : heldEvents.contains(room.getEvent(request.position));
+                })
+                .map(RoomLink::getPeer)
+                .min(Comparator.comparing(Peer::isShared))
+                .orElse(null);
+        if (member == null) {
+            return null;
+        }
+        OfferDelivery offer =
+                new OfferDelivery(room.getId(), room.getEvent(request.position).getId(), member.getName(), _ -> {
+                    requests.remove(room.getId());
+                    index.putReceipt(room, new ChunkIndex.Receipt(member.getName(), request.position));
+                    receiptListener.accept(room, request.position);
+                });
+        outbox.addDelivery(offer, Delivery.Priority.BACKGROUND);
+        return offer;
+    }
+
+    private int findConfirmedPosition(Room room) {
+        ChunkIndex.Receipt receipt = index.findReceipt(room);
+        return receipt != null && isHolder(room, receipt.serverName()) ? receipt.position() : -1;
+    }
+
+    private boolean isHolder(Room room, String serverName) {
+        return !serverName.equals(context.getServerName())
+                && room.getServers().isJoined(serverName)
+                && !absentServers.containsName(serverName);
+    }
+
+    private Stream<Peer> streamMembers(Room room) {
+        return room.getServers().getJoinedServers().stream()
+                .filter(name -> !name.equals(context.getServerName()))
+                .map(directory::findPeer)
+                .filter(Objects::nonNull);
+    }
+}
