@@ -107,7 +107,9 @@ class Cluster:
     def create_backup(self, index: int) -> Path:
         """Runs `weft backup` on the running server at index."""
         path = self.directory / f"backup-{index}-{time.monotonic_ns()}"
-        run_weft("backup", "--config", self.get_config_path(index), str(path), launcher=self.get_server_launcher(index))
+        arguments = ("backup", "--config", self.get_config_path(index), str(path))
+        # Exit status 3 is a backup without some uploads, as while they return after a wipe.
+        run_weft(*arguments, launcher=self.get_server_launcher(index), accepted_statuses=(0, 3))
         return path
 
     def copy_disk(self, index: int) -> Path:
@@ -173,10 +175,10 @@ def call_weft(*arguments: str, input_text: str = "", launcher: str = "") -> subp
     )
 
 
-def run_weft(*arguments: str, launcher: str = "") -> str:
-    """Returns the output, and raises unless the exit status is 0."""
+def run_weft(*arguments: str, launcher: str = "", accepted_statuses: tuple[int, ...] = (0,)) -> str:
+    """Returns the output, and raises unless the exit status is in accepted_statuses."""
     result = call_weft(*arguments, launcher=launcher)
-    if result.returncode:
+    if result.returncode not in accepted_statuses:
         raise RuntimeError(
             f"weft {arguments} exited with {result.returncode}: {(result.stdout + result.stderr)[-1500:]}"
         )

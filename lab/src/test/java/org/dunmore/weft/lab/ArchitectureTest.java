@@ -85,6 +85,7 @@ class ArchitectureTest {
                 Table.OWN_DECLINES,
                 Table.REPLICATED_EXPIRIES,
                 Table.OWN_RECEIPTS,
+                Table.REISSUED_EVENTS,
                 Table.REPLACED_RECOVERY_KEYS,
                 Table.ROOM_CHUNKS,
                 Table.ROOM_TOMBSTONES,

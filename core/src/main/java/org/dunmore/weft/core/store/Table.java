@@ -267,7 +267,7 @@ public enum Table {
     WITHHELD_ROWS(0x9B, Kind.PRIMARY, Restore.SERVER_LOG, RoomDeletion.KEEP),
     /** The {@link #RECEIPTS} of a replaced store. Their positions are ignored. */
     SALVAGED_RECEIPTS(0x9C, Kind.SALVAGED, Restore.SALVAGE, RoomDeletion.KEEP),
-    REISSUED_EVENTS(0x9A, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP);
+    REISSUED_EVENTS(0x9A, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP);
 
     /** What a wipe and a rebuild do with the rows. Only {@link #REPLICATED} rows outlast a wipe as they are. */
     public enum Kind {

@@ -7,6 +7,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class SupersededEvents implements BackgroundJobs.Job {
         this.room = room;
     }
 
-    /** Erases the held ones before the server answers, and the others when events of this server return. */
+    /** Erases the held ones before the server answers, and the others when events of this server, or the rows that name them, return. */
     static void startErasing(NodeContext context, ProofSigner signer, BackgroundJobs jobs) {
         for (Room room : context.rooms().getRooms()) {
             SupersededEvents job = new SupersededEvents(context, signer, room);
@@ -46,6 +47,15 @@ final class SupersededEvents implements BackgroundJobs.Job {
                 }
             }
         });
+        context.store().addListener(Table.REISSUED_EVENTS, key -> {
+            Room room = context.rooms().findRoom(EventReissuer.readRoomId(key));
+            if (room != null) {
+                SupersededEvents job =
+                        jobsByRoom.computeIfAbsent(room, _ -> new SupersededEvents(context, signer, room));
+                job.lastId = null;
+                jobs.addJob(job);
+            }
+        });
     }
 
     @Override
@@ -54,7 +64,7 @@ final class SupersededEvents implements BackgroundJobs.Job {
         for (EventId id : ids) {
             int position = room.findPosition(id);
             StoredEvent event = position < 0 ? null : room.getEvent(position);
-            if (event != null && !event.isState() && event.getErasureProof() == null && signer.maySign(room, event)) {
+            if (event != null && !event.isState() && event.getErasureProof() == null && EventReissuer.isSuperseded(context.store(), room, id) && signer.maySign(room, event)) {
                 signer.eraseOwnEvent(room, event);
             }
             lastId = id;

@@ -17,15 +17,19 @@ public final class ErasedFiles {
 
     private ErasedFiles() {}
 
-    /** Returns those of {@code ids} that {@code source} cites, and only by events that {@code targetRooms} hold as erased. */
+    /**
+     * Returns those of {@code ids} that {@code source} cites only by events that {@code targetRooms} hold as erased. One
+     * without a citation counts if {@code target} records its erasure.
+     */
     public static List<MediaId> listErasedIds(
             List<MediaId> ids,
             KeyValueStore source,
             Supplier<RoomRegistry> sourceRooms,
+            KeyValueStore target,
             Supplier<RoomRegistry> targetRooms) {
         // Only one registry at a time takes heap.
         Map<MediaId, List<Reference>> referencesById =
-                ids.isEmpty() ? Map.of() : readReferences(ids, new CitationIndex(source, sourceRooms.get()));
+                ids.isEmpty() ? Map.of() : readReferences(ids, new CitationIndex(source, sourceRooms.get()), target);
         if (referencesById.isEmpty()) {
             return List.of();
         }
@@ -36,11 +40,11 @@ public final class ErasedFiles {
                 .toList();
     }
 
-    private static Map<MediaId, List<Reference>> readReferences(List<MediaId> ids, CitationIndex index) {
+    private static Map<MediaId, List<Reference>> readReferences(List<MediaId> ids, CitationIndex index, KeyValueStore target) {
         Map<MediaId, List<Reference>> referencesById = new HashMap<>();
         for (MediaId id : ids) {
             List<Citation> citations = index.listCitationsAfter(id, null, MAX_CITATION_COUNT);
-            if (!citations.isEmpty() && citations.size() < MAX_CITATION_COUNT) {
+            if (citations.isEmpty() ? UncitedFiles.isErased(target, id) : citations.size() < MAX_CITATION_COUNT) {
                 referencesById.put(
                         id, citations.stream().map(Citation::toReference).toList());
             }

@@ -101,6 +101,9 @@ public final class MediaService {
                 .addListener(
                         Table.VERIFIED_FORWARDS,
                         key -> verifyCitations(MediaId.read(new ByteReader(key, 1, key.length))));
+        node.store()
+                .addListener(
+                        Table.CITED_UPLOADS, key -> repeatErasure(MediaId.read(new ByteReader(key, 1, key.length))));
         node.rooms().setMediaUriListener((room, event) -> addCitations(room, event, _ -> false));
         new CitationBackfill(
                         node, peers::isStorageAvailable, (room, event) -> addCitations(room, event, index::hasCitation))
@@ -231,6 +234,16 @@ public final class MediaService {
     /** Verifies the file's citations in the background. Call it when its uploader becomes known. */
     public void verifyCitations(MediaId id) {
         forwardVerifier.enqueueFile(id);
+        repeatErasure(id);
+    }
+
+    /** Deletes an upload that a backup or an outdated replica has returned after its erasure, unless an event cites it. */
+    private void repeatErasure(MediaId id) {
+        if (uncitedFiles.isUpload(id) && UncitedFiles.isErased(context.node().store(), id)) {
+            context.node().store().put(createDeletionKey(id), new byte[0]);
+            deferredDeletions.add(id);
+            deleteAfterSync(id);
+        }
     }
 
     /** See {@link RoomGateway#listUnverifiedFiles}. */
@@ -442,6 +455,9 @@ public final class MediaService {
             deferredDeletions.remove(id);
             CompletableFuture<?> deletion = completedFuture(null);
             if (!isCited) {
+                if (uncitedFiles.isUpload(id)) {
+                    uncitedFiles.recordErasure(id);
+                }
                 revocations.revokeGrants(id);
                 deletion = context.files().deleteFile(id);
             } else if (endsRetention) {

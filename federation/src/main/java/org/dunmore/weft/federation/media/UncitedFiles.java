@@ -22,6 +22,10 @@ final class UncitedFiles {
     // The values of Table.CITED_UPLOADS.
     private static final byte[] CITED_BY_ENCRYPTED_EVENTS = {0};
     private static final byte[] CITED_IN_CLEARTEXT = {1};
+
+    /** The upload was deleted with its last citation, or by the operator. An erased event names no file, so only this shows it. */
+    private static final byte[] ERASED = {2};
+
     private static final int MAX_EXAMINED_CITATIONS = 64;
 
     private final KeyValueStore store;
@@ -58,7 +62,7 @@ final class UncitedFiles {
     /** Returns whether this server supplies the file to whoever names it. After a data loss, only a denial awaits unreachable servers. */
     Status getUploadStatus(MediaId id) {
         byte[] usage = store.get(createKey(Table.CITED_UPLOADS, id));
-        if (Arrays.equals(usage, CITED_IN_CLEARTEXT)) {
+        if (endsRight(usage)) {
             return Status.UNAVAILABLE;
         }
         if (isUncitedUpload(id)
@@ -71,7 +75,7 @@ final class UncitedFiles {
     /** Returns whether a citation, or its end, has ended the right to an upload by its ID. The loss of the file does not. */
     boolean hasRightEnded(MediaId id) {
         byte[] usage = store.get(createKey(Table.CITED_UPLOADS, id));
-        return Arrays.equals(usage, CITED_IN_CLEARTEXT)
+        return endsRight(usage)
                 || (usage != null
                         && !mayLackCitations.test(id)
                         && streamShownCitations(id).noneMatch(index::isVerified));
@@ -92,7 +96,7 @@ final class UncitedFiles {
                 .equals(EventTypes.ENCRYPTED);
         byte[] key = createKey(Table.CITED_UPLOADS, id);
         byte[] usage = store.get(key);
-        if (isUpload(id) && (usage == null || (!isEncrypted && !Arrays.equals(usage, CITED_IN_CLEARTEXT)))) {
+        if (isUpload(id) && (usage == null || (!isEncrypted && !endsRight(usage)))) {
             if (isEncrypted) {
                 store.put(key, CITED_BY_ENCRYPTED_EVENTS);
             } else {
@@ -106,6 +110,19 @@ final class UncitedFiles {
     void endRight(MediaId id) {
         store.put(createKey(Table.CITED_UPLOADS, id), CITED_IN_CLEARTEXT);
         endListener.accept(id);
+    }
+
+    /** Records the deletion of an upload, so that it is repeated if a backup returns the file. */
+    void recordErasure(MediaId id) {
+        store.put(createKey(Table.CITED_UPLOADS, id), ERASED);
+    }
+
+    static boolean isErased(KeyValueStore store, MediaId id) {
+        return Arrays.equals(store.get(createKey(Table.CITED_UPLOADS, id)), ERASED);
+    }
+
+    private static boolean endsRight(byte @Nullable [] usage) {
+        return Arrays.equals(usage, CITED_IN_CLEARTEXT) || Arrays.equals(usage, ERASED);
     }
 
     /** Records that the file was supplied for its ID. The redaction of a citation would not reach a grant, so a cited file gets none. */

@@ -68,6 +68,24 @@ public final class EventReissuer {
                 .toList();
     }
 
+    /** Returns the room of a row of {@link Table#REISSUED_EVENTS}. */
+    public static RoomId readRoomId(byte[] key) {
+        return RoomId.read(new ByteReader(key, 1, key.length));
+    }
+
+    /**
+     * Returns whether {@code room} holds a copy of {@code formerId}, or that event was erased. The row can outlast a loss of
+     * the copy, and a later rebuild can have replaced the copy too.
+     */
+    public static boolean isSuperseded(KeyValueStore store, Room room, EventId formerId) {
+        byte[] value = store.get(createKey(room.getId(), formerId.toString()));
+        if (value == null) {
+            return false;
+        }
+        EventId copyId = EventId.read(new ByteReader(value));
+        return copyId.equals(formerId) || room.findPosition(copyId) >= 0 || isSuperseded(store, room, copyId);
+    }
+
     /** Returns the event in the form in which it stays stored, or null if it was sent again or has no content to keep. */
     @Nullable
     SalvagedEvent reissueEvent(SalvagedEvent salvaged) {
@@ -80,7 +98,7 @@ public final class EventReissuer {
         if (salvaged.isAbandoned()) {
             return salvaged;
         }
-        if (event.body().isMerge() || context.store().get(key) != null) {
+        if (event.body().isMerge() || isSuperseded(context.store(), room, event.id())) {
             return null;
         }
         if (salvaged.stub() != null) {

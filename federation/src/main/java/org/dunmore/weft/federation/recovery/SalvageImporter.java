@@ -198,7 +198,8 @@ public final class SalvageImporter {
 
     private boolean isGapFinal(Room room, SalvagePass pass) {
         Set<String> holderNames = new HashSet<>(pass.namedServers);
-        if (room.getServers().getJoinedServers().size() <= 1) {
+        if (room.getServers().getJoinedServers().size() <= 1 || recovery.hasOldDisk()) {
+            // An old disk may also lack the rows that say which events were sent again.
             holderNames.addAll(archive.listReplicaNames());
         }
         return archive.hasReturnedRooms() && recovery.hasComparedHolders(room, holderNames);

@@ -37,6 +37,9 @@ import tools.jackson.databind.JsonNode;
 /** The commands that copy or check a data directory. */
 @SuppressWarnings("NullAway.Init") // picocli assigns the fields.
 abstract class DataCommand implements Callable<Integer> {
+    /** The exit code of a backup or a verification that is complete except for uploads. */
+    static final int MISSING_UPLOADS_EXIT_CODE = 3;
+
     private static final int MAX_NAMED_UPLOAD_COUNT = 10;
 
     @Spec
@@ -45,10 +48,12 @@ abstract class DataCommand implements Callable<Integer> {
     @Mixin
     ConfigOption configOption;
 
+    private int exitCode;
+
     @Override
     public final Integer call() throws IOException {
         spec.commandLine().getOut().println(executeCommand(configOption.loadConfig()));
-        return 0;
+        return exitCode;
     }
 
     /** Returns the message for the operator. */
@@ -75,6 +80,12 @@ abstract class DataCommand implements Callable<Integer> {
                 : "\nWarning: " + ids.size() + " uploaded files are missing from media/uploads or damaged, such as "
                         + ids.subList(0, Math.min(ids.size(), MAX_NAMED_UPLOAD_COUNT))
                         + "; copy them from another backup, or they stay lost unless another server has them";
+    }
+
+    /** Like {@link #describeMissingUploads}, and also sets the exit code unless {@code ids} is empty. */
+    final String reportMissingUploads(List<MediaId> ids) {
+        exitCode = ids.isEmpty() ? 0 : MISSING_UPLOADS_EXIT_CODE;
+        return describeMissingUploads(ids);
     }
 
     /** Without this, a directory that cannot be searched would seem to hold no database. */
@@ -110,7 +121,7 @@ abstract class DataCommand implements Callable<Integer> {
             String content =
                     verifyDirectory(config.dataDirectory(), new MediaDirectory(config.dataDirectory()), config);
             DataVerifier.requireReadableRows(config.dataDirectory());
-            return "Verified " + content + describeMissingUploads(listMissingUploads(config.dataDirectory(), config));
+            return "Verified " + content + reportMissingUploads(listMissingUploads(config.dataDirectory(), config));
         }
     }
 
@@ -161,7 +172,7 @@ abstract class DataCommand implements Callable<Integer> {
                 String content = verifyDirectory(staging, new MediaDirectory(staging), config);
                 List<MediaId> lostIds = listLostUploads(config, staging);
                 output.publishDirectory();
-                return "Saved " + content + " in " + target + describeMissingUploads(lostIds);
+                return "Saved " + content + " in " + target + reportMissingUploads(lostIds);
             }
         }
 

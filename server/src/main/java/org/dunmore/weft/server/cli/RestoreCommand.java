@@ -124,6 +124,7 @@ final class RestoreCommand extends DataCommand {
                     ids,
                     citingStore,
                     () -> new RoomRegistry(citingStore, identity, System::currentTimeMillis, (_, _) -> {}),
+                    erasingStore,
                     () -> new RoomRegistry(erasingStore, identity, System::currentTimeMillis, (_, _) -> {})));
         } catch (RuntimeException e) {
             // Damaged data can fail in any way, and must not prevent the restore.

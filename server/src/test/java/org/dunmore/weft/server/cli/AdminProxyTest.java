@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -45,7 +46,8 @@ class AdminProxyTest extends FederationFixture {
     @Test
     void backupDoesNotReportAFileThatIsErasedAfterItsCheckpoint() throws Exception {
         assertThat(createBackupDuringAnErasure()).contains("Saved").doesNotContain("Warning");
-        assertThat(runOn("north", "backup", directory.resolve("second"))).contains("1 uploaded files are missing");
+        assertThatThrownBy(() -> runOn("north", "backup", directory.resolve("second")))
+                .hasMessageContainingAll("Saved", "1 uploaded files are missing");
     }
 
     @Test

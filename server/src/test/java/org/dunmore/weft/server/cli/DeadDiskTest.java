@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.serverlog.RecoveryKey;
@@ -372,6 +373,40 @@ class DeadDiskTest extends FederationFixture {
         federation
                 .createAdminClient("north")
                 .sendRequest("POST", path, Map.of("username", username, "password", password));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreRevivesNoErasedUploadThatTheBackupDoesNotCite(boolean isWiped) throws Exception {
+        addReplica();
+        byte[] content = MediaTest.createContent(1000);
+        String redactedUri = MediaTest.uploadFile(alice, content);
+        String uncitedUri = MediaTest.uploadFile(alice, content);
+        String keptUri = MediaTest.uploadFile(alice, content);
+        runOn("north", "backup", directory.resolve("backup"));
+        MediaTest.citeFile(alice, roomId, keptUri);
+        String eventId = MediaTest.citeFile(alice, roomId, redactedUri);
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
+        runOn("north", "erase", "--uploads-of", "@alice:north", "--before", "9999-01-01");
+        List<Path> erasedPaths = Stream.of(redactedUri, uncitedUri)
+                .map(uri -> directory.resolve("north/data/media/uploads" + uri.substring(uri.lastIndexOf('/'))))
+                .toList();
+        waitUntil(() -> erasedPaths.stream().noneMatch(Files::exists));
+        awaitReplication();
+        if (isWiped) {
+            wipeDisk();
+        } else {
+            federation.stopServer("north");
+        }
+
+        runOn("north", "restore", directory.resolve("backup"));
+        assertThat(erasedPaths).allMatch(path -> Files.exists(path) == isWiped);
+        federation.startServer("north");
+
+        assertThat(MediaTest.downloadFile(alice, redactedUri).statusCode()).isEqualTo(404);
+        assertThat(MediaTest.downloadFile(alice, uncitedUri).statusCode()).isEqualTo(404);
+        assertThat(MediaTest.downloadFile(alice, keptUri).body()).isEqualTo(content);
+        waitUntil(() -> erasedPaths.stream().noneMatch(Files::exists));
     }
 
     private void logIn(String username, String password) {

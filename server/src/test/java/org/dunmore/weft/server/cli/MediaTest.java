@@ -407,8 +407,10 @@ class MediaTest extends FederationFixture {
                         .toList());
     }
 
-    @Test
-    void restoreKeepsADeferredDeletionOfTheReplacedData() throws Exception {
+    /** A backup that has recorded the file's erasure ends the deferral. */
+    @ParameterizedTest
+    @ValueSource(strings = {"older", "backup"})
+    void restoreKeepsADeferredDeletionOfTheReplacedData(String backupName) throws Exception {
         addSouth();
         federation.addServer("west");
         TrainingRun.joinRoom(federation.registerUser("west", "carol"), TrainingRun.createRoom(alice, "other"), "north");
@@ -427,10 +429,14 @@ class MediaTest extends FederationFixture {
         waitUntil(() -> runOn("north", "erase").contains("may cite it"));
         federation.stopServer("north");
 
-        runOn("north", "restore", directory.resolve("backup"));
+        runOn("north", "restore", directory.resolve(backupName));
         federation.startServer("north");
 
         Path path = getUploadPath("north", uri);
+        if (backupName.equals("backup")) {
+            assertThat(path).doesNotExist();
+            return;
+        }
         assertThat(runOn("north", "erase")).contains("may cite it: the file " + path.getFileName());
         // North has no address, and south stops dialing it as a seed once west has connected.
         waitUntil(() -> federation
@@ -567,9 +573,14 @@ class MediaTest extends FederationFixture {
 
         Files.delete(getMediaDirectory("north").resolve("uploads").resolve(name));
         String[] expected = {"1 uploaded files are missing", name};
-        assertThat(runOn("north", "backup", directory.resolve("second"))).contains(expected);
+        assertThatThrownBy(() -> runOn("north", "backup", directory.resolve("second")))
+                .hasMessageContainingAll(expected);
         federation.stopServer("north");
-        assertThat(runOn("north", "verify")).contains(expected);
+        assertThatThrownBy(() -> runOn("north", "verify")).hasMessageContainingAll(expected);
+        assertThat(Main.createCommandLine()
+                        .execute("verify", "--config", federation.getConfigFile("north").toString()))
+                .isEqualTo(DataCommand.MISSING_UPLOADS_EXIT_CODE);
+        assertThat(runOn("north", "restore", directory.resolve("second"))).contains(expected);
         assertThat(runOn("north", "restore", backup)).contains(expected);
     }
 
@@ -736,8 +747,8 @@ class MediaTest extends FederationFixture {
         damageFile(listFiles("north").getFirst(), 600_000);
         uploadFile(alice, new byte[100]);
 
-        assertThat(runOn("north", "backup", directory.resolve("backup")))
-                .contains("uploaded files: 1", "or damaged", uri.substring(uri.lastIndexOf('/') + 1));
+        assertThatThrownBy(() -> runOn("north", "backup", directory.resolve("backup")))
+                .hasMessageContainingAll("uploaded files: 1", "or damaged", uri.substring(uri.lastIndexOf('/') + 1));
     }
 
     /** Deletes the data of {@code serverName} apart from its media. */

@@ -1,0 +1,106 @@
+package org.dunmore.weft.lab.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.DamageReport;
+import org.junit.jupiter.api.Test;
+
+/** Server 0 loses its disk after a rebuild has reissued a message. Server 1, the room's other member, is down. Server 2 is a replica. */
+class ReissuedEventRecoveryTest {
+    private static final int SEGMENT_LENGTH = 256;
+    private static final String TYPE = "org.example.text";
+
+    private final Simulation simulation = new Simulation(1, 3);
+    private final SimulatedServer server = simulation.getServer(0);
+    private final Fixture fixture;
+    private final EventId originalId;
+    private final SimulatedServer.Snapshot intactBackup;
+    private final SimulatedServer.Snapshot rebuiltBackup;
+
+    ReissuedEventRecoveryTest() {
+        simulation.enableServerLogs();
+        fixture = Fixture.createFixture(simulation, 2);
+        simulation.disableEventChecks();
+        new LogOwner(simulation, server).putRows(0, 1, "account");
+        fixture.sendMessages(0, SEGMENT_LENGTH - fixture.getRoom(0).getLength());
+        fixture.sendMessages(0, SEGMENT_LENGTH);
+        SimulatedUser sender = fixture.getUser(0);
+        originalId = simulation.awaitResult(
+                sender.sendEvents(fixture.roomId(), List.of(sender.createBody(TYPE, null, "{\"body\":\"text\"}"))));
+        fixture.listEventIds(0).forEach(simulation.checker.erasures::exemptEvent);
+        fixture.awaitEvent(1, originalId);
+        simulation.runFor(10_000);
+        intactBackup = server.takeSnapshot();
+
+        fixture.getServer(1).kill();
+        server.getProcess().disk.delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), SEGMENT_LENGTH));
+        simulation.awaitResult(sender.createRoom("invite"));
+        fixture.restartServer(0, SalvageTest::rebuildStore);
+        simulation.runFor(30_000);
+        rebuiltBackup = server.takeSnapshot();
+        acceptLoss();
+        assertThat(DamageReport.countReports(server.getProcess().disk, DamageReport.Outcome.LOST))
+                .isOne();
+    }
+
+    @Test
+    void restoreOfTheWaitingEventsOntoANewDiskReissuesNone() {
+        fixture.restartServer(0, stopped -> stopped.restoreBackup(rebuiltBackup));
+        simulation.runFor(30_000);
+        acceptLoss();
+
+        assertThat(listShownIds(0)).hasSize(1).doesNotContain(originalId);
+    }
+
+    @Test
+    void originalThatABackupReturnsToANewDiskIsErased() {
+        fixture.restartServer(0, stopped -> stopped.restoreBackup(intactBackup));
+        simulation.runFor(60_000);
+
+        assertThat(listShownIds(0)).hasSize(1).doesNotContain(originalId);
+    }
+
+    @Test
+    void originalThatAMemberReturnsAfterAWipeIsErased() {
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        fixture.getServer(1).start();
+        simulation.runFor(120_000);
+
+        assertThat(listShownIds(0)).hasSize(1).doesNotContain(originalId).isEqualTo(listShownIds(1));
+    }
+
+    @Test
+    void originalStaysIfOnlyTheRowOfItsCopyReturns() {
+        server.getProcess().runTask(() -> {
+            var store = server.getNode().getReplicatedStore();
+            store.listKeys(Table.ROOM_CHUNKS.createKey()).forEach(store::delete);
+        });
+        simulation.runFor(10_000);
+
+        fixture.restartServer(0, stopped -> stopped.restoreBackup(intactBackup));
+        simulation.runFor(60_000);
+
+        assertThat(listShownIds(0)).containsExactly(originalId);
+    }
+
+    private void acceptLoss() {
+        server.getProcess().runTask(server.getNode().getRecovery()::acceptLoss);
+        simulation.runFor(60_000);
+    }
+
+    private List<EventId> listShownIds(int serverIndex) {
+        Room room = fixture.getRoom(serverIndex);
+        return IntStream.range(0, room.getLength())
+                .mapToObj(room::getEvent)
+                .filter(event -> event.getType().equals(TYPE)
+                        && new String(event.getBody().content(), UTF_8).contains("text"))
+                .map(event -> event.getId())
+                .toList();
+    }
+}
