@@ -249,9 +249,8 @@ public final class EvictedHistory {
     }
 
     /** See {@link LogSalvage#salvageStubs}. */
-    boolean salvageStubs(LogSalvage source, boolean hasNewerKeys) {
-        BitSet clearedPositions =
-                new StubSalvage(store, room, caches.rowWriter(), source, hasNewerKeys).salvageChunks();
+    boolean salvageStubs(LogSalvage source) {
+        BitSet clearedPositions = new StubSalvage(store, room, caches.rowWriter(), source).salvageChunks();
         if (clearedPositions.isEmpty()) {
             return false;
         }

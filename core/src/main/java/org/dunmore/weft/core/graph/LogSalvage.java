@@ -210,11 +210,15 @@ public final class LogSalvage implements RowContext {
     }
 
     /**
-     * Gives the stubs of {@code holder}, the room in a restored backup, the contents of this log, and with {@code hasNewerKeys}
-     * its chunk keys. Returns whether {@code holder} has lost cut points.
+     * Gives the stubs of {@code holder}, the room in a restored backup, the contents of this log, or its chunk keys where
+     * the {@link ArchiveClock} shows them to be newer. Returns whether {@code holder} has lost cut points.
      */
-    public boolean salvageStubs(Room holder, boolean hasNewerKeys) {
-        return holder.getEvictedHistory().salvageStubs(this, hasNewerKeys);
+    public boolean salvageStubs(Room holder) {
+        return holder.getEvictedHistory().salvageStubs(this);
+    }
+
+    ArchiveClock getArchiveClock() {
+        return new ArchiveClock(store);
     }
 
     ReadableRows getRows() {

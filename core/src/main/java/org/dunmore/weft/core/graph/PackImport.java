@@ -209,15 +209,11 @@ public final class PackImport {
         if (textBlock != null) {
             room.getTexts().storeBlock(startPosition, textBlock);
         }
-        LogRange range = registry.appendRows(room, rows);
-        for (ServerKey key : events.origins.keySet()) {
-            Origin origin = room.getChains().findOrigin(key);
-            if (origin != null
-                    && origin.getCertificate().name().equals(registry.getServerName())
-                    && origin.getLatestBranch().getHeadPosition() >= startPosition) {
-                room.markOwnEventsRecovered();
-            }
+        // The append's listeners read this flag.
+        if (rows.stream().anyMatch(row -> row.certificate().name().equals(registry.getServerName()))) {
+            room.markOwnEventsRecovered();
         }
+        LogRange range = registry.appendRows(room, rows);
         for (Branch tip : room.getChains().getTips()) {
             if (tip.getHeadPosition() >= startPosition
                     && tip.origin.getBranches().size() > 1

@@ -26,9 +26,6 @@ final class StubSalvage {
     private final RowWriter rowWriter;
     private final LogSalvage source;
 
-    /** Whether {@code source} has the later {@link ArchiveClock}. */
-    private final boolean hasNewerKeys;
-
     /** For each position of {@code room} that can be a stub, that of its event in {@code source}, or -1. */
     private final int[] sourcePositions;
 
@@ -36,8 +33,7 @@ final class StubSalvage {
     private final @Nullable ChunkReference[] ownReferences = new ChunkReference[Segment.ROW_COUNT];
     private final @Nullable ChunkReference[] sourceReferences = new ChunkReference[Segment.ROW_COUNT];
 
-    StubSalvage(KeyValueStore store, Room room, RowWriter rowWriter, LogSalvage source, boolean hasNewerKeys) {
-        this.hasNewerKeys = hasNewerKeys;
+    StubSalvage(KeyValueStore store, Room room, RowWriter rowWriter, LogSalvage source) {
         this.store = store;
         this.room = room;
         this.rowWriter = rowWriter;
@@ -125,12 +121,20 @@ final class StubSalvage {
         StoredEvent row = findSourceRow(position);
         if (row != null && row.isEvicted()) {
             // The key must decrypt no content that the backup has erased.
-            return hasNewerKeys
-                    && sourceReferences[position % Segment.ROW_COUNT] != null
+            return hasNewerKey(position)
                     && event.getErasure() == null
                     && (event.isEvicted() || row.getErasure() == null);
         }
         return !event.isEvicted() || (row != null && source.readBody(row) != null);
+    }
+
+    private boolean hasNewerKey(int position) {
+        ChunkReference own = ownReferences[position % Segment.ROW_COUNT];
+        ChunkReference replacing = sourceReferences[position % Segment.ROW_COUNT];
+        ArchiveClock clock = new ArchiveClock(store);
+        return replacing != null
+                && source.getArchiveClock().getMillis(replacing)
+                        >= (own == null ? clock.getMillis() : clock.getMillis(own));
     }
 
     private void replaceRange(int start, int end) {

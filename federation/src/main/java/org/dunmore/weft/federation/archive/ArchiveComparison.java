@@ -105,7 +105,7 @@ final class ArchiveComparison {
             isVerified = !needsAnotherPass;
             if (isVerified) {
                 new ArchiveClock(context.store())
-                        .advanceClock(context.scheduler().getWallMillis());
+                        .confirmChunks(context.scheduler().getWallMillis());
                 context.scheduler().runAfterSync(() -> {});
             }
             passAlarm.wakeAfter(needsAnotherPass ? 0 : PASS_INTERVAL_MILLIS);

@@ -125,7 +125,8 @@ public final class Eraser {
                 .startPulling();
         announcer.startAnnouncing();
         new EditEraser(context, views, signer).startErasing(jobs);
-        SupersededEvents.startErasing(context, signer, jobs);
+        SupersededEvents.startErasing(
+                context, signer, new SupersededState(context, gateway, views, signer, jobs), jobs);
         RetentionEnforcer enforcer =
                 new RetentionEnforcer(context, gateway, views, jobs, timers, signer, quarantineMillis);
         enforcer.startEnforcing();

@@ -21,27 +21,29 @@ final class SupersededEvents implements BackgroundJobs.Job {
 
     private final NodeContext context;
     private final ProofSigner signer;
+    private final SupersededState state;
     private final Room room;
     private @Nullable EventId lastId;
     private long returnedCount = -1;
 
-    private SupersededEvents(NodeContext context, ProofSigner signer, Room room) {
+    private SupersededEvents(NodeContext context, ProofSigner signer, SupersededState state, Room room) {
         this.context = context;
         this.signer = signer;
+        this.state = state;
         this.room = room;
     }
 
     /** Erases the held ones before the server answers, and the others when events of this server, or the rows that name them, return. */
-    static void startErasing(NodeContext context, ProofSigner signer, BackgroundJobs jobs) {
+    static void startErasing(NodeContext context, ProofSigner signer, SupersededState state, BackgroundJobs jobs) {
         for (Room room : context.rooms().getRooms()) {
-            SupersededEvents job = new SupersededEvents(context, signer, room);
+            SupersededEvents job = new SupersededEvents(context, signer, state, room);
             while (job.runSlice()) {}
         }
         Map<Room, SupersededEvents> jobsByRoom = new HashMap<>();
         context.rooms().addAppendListener(room -> {
             if (room.hasRecoveredOwnEvents()) {
                 SupersededEvents job =
-                        jobsByRoom.computeIfAbsent(room, _ -> new SupersededEvents(context, signer, room));
+                        jobsByRoom.computeIfAbsent(room, _ -> new SupersededEvents(context, signer, state, room));
                 if (job.restartIfEventsReturned()) {
                     jobs.addJob(job);
                 }
@@ -51,7 +53,7 @@ final class SupersededEvents implements BackgroundJobs.Job {
             Room room = context.rooms().findRoom(EventReissuer.readRoomId(key));
             if (room != null) {
                 SupersededEvents job =
-                        jobsByRoom.computeIfAbsent(room, _ -> new SupersededEvents(context, signer, room));
+                        jobsByRoom.computeIfAbsent(room, _ -> new SupersededEvents(context, signer, state, room));
                 job.lastId = null;
                 jobs.addJob(job);
             }
@@ -64,8 +66,12 @@ final class SupersededEvents implements BackgroundJobs.Job {
         for (EventId id : ids) {
             int position = room.findPosition(id);
             StoredEvent event = position < 0 ? null : room.getEvent(position);
-            if (event != null && !event.isState() && event.getErasureProof() == null && EventReissuer.isSuperseded(context.store(), room, id) && signer.maySign(room, event)) {
-                signer.eraseOwnEvent(room, event);
+            if (event != null && EventReissuer.findCopyId(context.store(), room, id) != null) {
+                if (event.isState()) {
+                    state.addOriginal(room, event);
+                } else if (event.getErasureProof() == null && signer.maySign(room, event)) {
+                    signer.eraseOwnEvent(room, event);
+                }
             }
             lastId = id;
         }

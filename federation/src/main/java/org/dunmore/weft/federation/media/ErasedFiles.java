@@ -40,7 +40,8 @@ public final class ErasedFiles {
                 .toList();
     }
 
-    private static Map<MediaId, List<Reference>> readReferences(List<MediaId> ids, CitationIndex index, KeyValueStore target) {
+    private static Map<MediaId, List<Reference>> readReferences(
+            List<MediaId> ids, CitationIndex index, KeyValueStore target) {
         Map<MediaId, List<Reference>> referencesById = new HashMap<>();
         for (MediaId id : ids) {
             List<Citation> citations = index.listCitationsAfter(id, null, MAX_CITATION_COUNT);

@@ -74,16 +74,20 @@ public final class EventReissuer {
     }
 
     /**
-     * Returns whether {@code room} holds a copy of {@code formerId}, or that event was erased. The row can outlast a loss of
-     * the copy, and a later rebuild can have replaced the copy too.
+     * Returns the copy of {@code formerId} that {@code room} holds, {@code formerId} itself if it was dropped as erased, or null.
+     * The row can outlast a loss of the copy, and a later rebuild can have replaced the copy too.
      */
-    public static boolean isSuperseded(KeyValueStore store, Room room, EventId formerId) {
+    public static @Nullable EventId findCopyId(KeyValueStore store, Room room, EventId formerId) {
         byte[] value = store.get(createKey(room.getId(), formerId.toString()));
         if (value == null) {
-            return false;
+            return null;
         }
         EventId copyId = EventId.read(new ByteReader(value));
-        return copyId.equals(formerId) || room.findPosition(copyId) >= 0 || isSuperseded(store, room, copyId);
+        if (copyId.equals(formerId) || room.findPosition(copyId) >= 0) {
+            return copyId;
+        }
+        EventId laterId = findCopyId(store, room, copyId);
+        return laterId == null || room.findPosition(laterId) >= 0 ? laterId : formerId;
     }
 
     /** Returns the event in the form in which it stays stored, or null if it was sent again or has no content to keep. */
@@ -98,7 +102,7 @@ public final class EventReissuer {
         if (salvaged.isAbandoned()) {
             return salvaged;
         }
-        if (event.body().isMerge() || isSuperseded(context.store(), room, event.id())) {
+        if (event.body().isMerge() || findCopyId(context.store(), room, event.id()) != null) {
             return null;
         }
         if (salvaged.stub() != null) {

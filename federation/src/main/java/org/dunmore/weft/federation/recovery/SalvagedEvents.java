@@ -55,18 +55,12 @@ public final class SalvagedEvents {
                 (_, value) -> certificates.add(ServerCertificate.readTrusted(new ByteReader(value))));
         CitationSalvage citations = new CitationSalvage(source);
         source.copyPrefix(Table.SALVAGED_EXPIRIES.createKey(), target);
-        long sourceMillis = new ArchiveClock(source).getMillis();
-        ArchiveClock clock = new ArchiveClock(target);
-        boolean hasNewerKeys = sourceMillis >= clock.getMillis();
-        if (sourceMillis > clock.getMillis()) {
-            clock.advanceClock(sourceMillis);
-        }
         long[] eventCount = {0};
         LogSalvage.forEachRoom(source, certificates, log -> {
             RoomId roomId = log.findRoomId();
             RoomId storedId = roomId != null ? roomId : log.createSubstituteRoomId();
             Room holder = holders.findRoom(storedId);
-            if (holder != null && log.salvageStubs(holder, hasNewerKeys)) {
+            if (holder != null && log.salvageStubs(holder)) {
                 // The chunks of the server log end at cut points. The next start derives this table from them again.
                 target.listKeys(Table.ROOM_ARCHIVE.createKey()).forEach(target::delete);
             }
@@ -90,6 +84,7 @@ public final class SalvagedEvents {
                         .writeTo(target);
             }
         });
+        new ArchiveClock(target).mergeClock(new ArchiveClock(source));
         for (RoomId roomId : listRoomIds(source)) {
             for (byte[] key = findNextKey(source, roomId, null); key != null; key = findNextKey(source, roomId, key)) {
                 appendChunk(target, roomId, readChunk(source, key));

@@ -105,7 +105,9 @@ record ChunkIndex(KeyValueStore store) {
 
     private List<byte[]> listKeysFrom(int section, Room room, int startPosition) {
         return store.listKeys(
-                createKey(section, room, startPosition), createKey(section, room, Integer.MAX_VALUE), Integer.MAX_VALUE);
+                createKey(section, room, startPosition),
+                createKey(section, room, Integer.MAX_VALUE),
+                Integer.MAX_VALUE);
     }
 
     @Nullable

@@ -326,8 +326,9 @@ final class RoomArchive {
         if (startPosition == skipped.endPosition()) {
             index.removeSkippedRange(room);
         } else if (writeChunkWithinQuota(room, startPosition, skipped.endPosition())) {
-            int endPosition =
-                    index.listChunksBefore(room, startPosition + 1, 1).getFirst().endPosition();
+            int endPosition = index.listChunksBefore(room, startPosition + 1, 1)
+                    .getFirst()
+                    .endPosition();
             index.putSkippedRange(room, new ChunkIndex.SkippedRange(endPosition, skipped.endPosition()));
         } else {
             return;

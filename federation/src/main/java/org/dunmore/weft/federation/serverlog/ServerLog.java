@@ -105,7 +105,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private long lastConnectedMillis = Scheduler.DISTANT_PAST;
     private long nextCheckMillis;
 
-    public ServerLog(NodeContext context, PeerManager peers, Replicator replicator, Outbox outbox, RoomRecovery recovery) {
+    public ServerLog(
+            NodeContext context, PeerManager peers, Replicator replicator, Outbox outbox, RoomRecovery recovery) {
         this.context = context;
         this.peers = peers;
         this.recovery = recovery;
@@ -118,7 +119,13 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         recoveryKeys = new RecoveryKeys(store, () -> handleChange(RecordId.HEADER));
         lockedLogs = new LockedLogs(context, recovery::suspectLoss);
         archive = new RoomArchive(
-                context, peers::isStorageAvailable, () -> streamSelected().anyMatch(replica -> replica.peer.isConnected()), peers.getDirectory(), replicator, outbox, this::detectReturnedEvents);
+                context,
+                peers::isStorageAvailable,
+                () -> streamSelected().anyMatch(replica -> replica.peer.isConnected()),
+                peers.getDirectory(),
+                replicator,
+                outbox,
+                this::detectReturnedEvents);
         uploadBudget = new UploadBudget(context, replicas.values(), replicator::getLastBulkMillis);
         lastSource = peers.getDirectory().getPeer(context.getServerName());
         alarm = new Alarm(scheduler, this::advanceLog);

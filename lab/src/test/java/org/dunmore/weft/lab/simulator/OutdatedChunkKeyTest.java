@@ -6,13 +6,16 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup is restored over older data, whose chunks the repaired archives lack. */
 @Tag("slow")
 class OutdatedChunkKeyTest extends EvictionFixture {
-    @Test
-    void restoreOverOlderDataKeepsTheKeysOfTheBackup() {
+    /** With {@code followsEmptyStart}, the older data was itself restored over a disk that had started empty and later. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreOverOlderDataKeepsTheKeysOfTheBackup(boolean followsEmptyStart) {
         startFederation(ARCHIVE_INDEX, SECOND_ARCHIVE_INDEX);
         createEvictedHistory();
         SimulatedServer.Snapshot olderData = fixture.getServer(0).takeSnapshot();
@@ -31,9 +34,21 @@ class OutdatedChunkKeyTest extends EvictionFixture {
         }
         SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
 
+        if (followsEmptyStart) {
+            fixture.splitNetwork(0);
+            fixture.restartServer(0, SimulatedServer::wipeDisk);
+            simulation.runFor(3000);
+        }
         fixture.restartServer(0, server -> {
+            fixture.getNetwork().healNetwork();
+            SimulatedServer.Snapshot emptyData = server.takeSnapshot();
+            server.restoreBackup(olderData);
+            if (followsEmptyStart) {
+                server.salvageEvents(emptyData);
+            }
+            SimulatedServer.Snapshot replaced = server.takeSnapshot();
             server.restoreBackup(backup);
-            server.salvageEvents(olderData);
+            server.salvageEvents(replaced);
         });
         simulation.runFor(120_000);
 

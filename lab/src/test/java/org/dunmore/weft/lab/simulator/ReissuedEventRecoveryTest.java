@@ -39,7 +39,9 @@ class ReissuedEventRecoveryTest {
         intactBackup = server.takeSnapshot();
 
         fixture.getServer(1).kill();
-        server.getProcess().disk.delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), SEGMENT_LENGTH));
+        server.getProcess()
+                .disk
+                .delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), SEGMENT_LENGTH));
         simulation.awaitResult(sender.createRoom("invite"));
         fixture.restartServer(0, SalvageTest::rebuildStore);
         simulation.runFor(30_000);

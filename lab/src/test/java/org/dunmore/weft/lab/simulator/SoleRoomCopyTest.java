@@ -71,7 +71,9 @@ class SoleRoomCopyTest {
         assertThat(listChunkStarts()).contains(0);
         fixture.restartServer(0, SimulatedServer::wipeDisk);
         simulation.runFor(180_000);
-        assertThat(fixture.hasEvent(0, messageId)).as("the message has returned").isTrue();
+        assertThat(fixture.hasEvent(0, messageId))
+                .as("the message has returned")
+                .isTrue();
     }
 
     @Test

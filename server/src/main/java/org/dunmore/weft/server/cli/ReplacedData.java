@@ -141,7 +141,11 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                     .filter(id -> !backupUploadIds.contains(id))
                     .toList();
             List<MediaId> erasedIds = ErasedFiles.listErasedIds(
-                    addedIds, source, () -> loadRooms(source), new OverlayStore(restored), () -> loadRooms(new OverlayStore(restored)));
+                    addedIds,
+                    source,
+                    () -> loadRooms(source),
+                    new OverlayStore(restored),
+                    () -> loadRooms(new OverlayStore(restored)));
             restored.applyWrites(target -> MediaDirectory.removeUploadEntries(erasedIds, target, mediaConfig));
         } catch (RuntimeException e) {
             LOG.warn(

@@ -578,7 +578,10 @@ class MediaTest extends FederationFixture {
         federation.stopServer("north");
         assertThatThrownBy(() -> runOn("north", "verify")).hasMessageContainingAll(expected);
         assertThat(Main.createCommandLine()
-                        .execute("verify", "--config", federation.getConfigFile("north").toString()))
+                        .execute(
+                                "verify",
+                                "--config",
+                                federation.getConfigFile("north").toString()))
                 .isEqualTo(DataCommand.MISSING_UPLOADS_EXIT_CODE);
         assertThat(runOn("north", "restore", directory.resolve("second"))).contains(expected);
         assertThat(runOn("north", "restore", backup)).contains(expected);

@@ -1,0 +1,159 @@
+package org.dunmore.weft.lab.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.DamageReport;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A rebuild of server 0 sends state events again that server 1 never got. A backup then returns the originals. */
+class ReissuedStateTest {
+    private static final int SEGMENT_LENGTH = 256;
+    private static final String TOPIC = "m.room.topic";
+
+    private final Simulation simulation = new Simulation(1, 3);
+    private final SimulatedServer server = simulation.getServer(0);
+    private final Fixture fixture;
+    private final SimulatedUser owner;
+    private final SimulatedUser banned = server.getUser("banned");
+    private final SimulatedUser kicked = server.getUser("kicked");
+    private final SimulatedServer.Snapshot backup;
+
+    ReissuedStateTest() {
+        simulation.enableServerLogs();
+        simulation.disableEventChecks();
+        fixture = Fixture.createFixture(simulation, 2);
+        owner = fixture.getUser(0);
+        new LogOwner(simulation, server).putRows(0, 1, "account");
+        simulation.awaitResult(banned.joinRoom(fixture.roomId()));
+        simulation.awaitResult(kicked.joinRoom(fixture.roomId()));
+        simulation.awaitResult(owner.setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 50)));
+        fixture.sendMessages(0, SEGMENT_LENGTH - fixture.getRoom(0).getLength());
+        fixture.awaitConvergence(0, 1);
+        fixture.splitNetwork(0);
+        // These make the originals deeper than all that follows their copies.
+        IntStream.range(0, 16).forEach(number -> setState("org.example.counter", "number", "" + number));
+        fixture.sendMessages(0, 2 * SEGMENT_LENGTH - fixture.getRoom(0).getLength());
+        setState(TOPIC, "topic", "secret");
+        simulation.awaitResult(owner.setMembership(fixture.roomId(), banned, "ban"));
+        simulation.awaitResult(owner.setMembership(fixture.roomId(), kicked, "leave"));
+        simulation.awaitResult(owner.setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 10)));
+        fixture.setJoinRule("invite");
+        fixture.listEventIds(0).forEach(simulation.checker.erasures::exemptEvent);
+        simulation.runFor(1000);
+        backup = server.takeSnapshot();
+
+        server.getProcess()
+                .disk
+                .delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), SEGMENT_LENGTH));
+        simulation.awaitResult(owner.createRoom("invite"));
+        fixture.restartServer(0, SalvageTest::rebuildStore);
+        fixture.getNetwork().healNetwork();
+        simulation.runUntil(
+                () -> DamageReport.countReports(server.getProcess().disk, DamageReport.Outcome.LOST) > 0,
+                300_000,
+                () -> "the gap is not final");
+        simulation.runFor(5000);
+    }
+
+    @Test
+    void laterChangesOfLocalUsersStay() {
+        fixture.redactEvent(
+                0,
+                requireNonNull(fixture.getRoom(0).getCurrentState().get(TOPIC, ""))
+                        .getId());
+        simulation.awaitResult(owner.setMembership(fixture.roomId(), banned, "leave"));
+        fixture.setJoinRule("public");
+        simulation.awaitResult(banned.joinRoom(fixture.roomId()));
+        simulation.awaitResult(kicked.joinRoom(fixture.roomId()));
+
+        restoreBackup();
+
+        Room room = fixture.getRoom(1);
+        assertThat(listTopics(room)).noneMatch(content -> content.contains("secret"));
+        assertThat(room.getCurrentState().getJoinRule()).isEqualTo("public");
+        assertThat(List.of(banned, kicked))
+                .allMatch(user -> room.getCurrentState().getMembership(user.id()) == Membership.JOIN);
+    }
+
+    @Test
+    void laterTopicStaysAndARestartRepeatsNothing() {
+        setState(TOPIC, "topic", "later");
+
+        restoreBackup();
+        int length = fixture.getRoom(0).getLength();
+        fixture.restartServer(0, _ -> {});
+        simulation.runFor(60_000);
+
+        assertThat(readTopic()).contains("later");
+        assertThat(fixture.getRoom(0).getLength()).isEqualTo(length);
+    }
+
+    @Test
+    void unchangedStateKeepsItsValues() {
+        restoreBackup();
+
+        assertThat(readTopic()).contains("secret");
+        assertThat(fixture.getRoom(1).getCurrentState().getMembership(banned.id()))
+                .isEqualTo(Membership.BAN);
+        assertThat(fixture.getRoom(1).getCurrentState().getJoinRule()).isEqualTo("invite");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no server can sign the join of another's user", withExceptions = AssertionError.class)
+    void laterJoinOfARemoteUserStays() {
+        fixture.setJoinRule("public");
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), server));
+
+        restoreBackup();
+
+        assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    @ExpectedToFail(value = "changes of power levels are not sent again", withExceptions = AssertionError.class)
+    void laterPromotionStays() {
+        simulation.awaitResult(owner.setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 50)));
+
+        restoreBackup();
+
+        assertThat(fixture.getRoom(1)
+                        .getCurrentState()
+                        .getPowerLevels()
+                        .getUserLevel(fixture.getUser(1).id()))
+                .isEqualTo(50);
+    }
+
+    private void restoreBackup() {
+        simulation.runFor(5000);
+        fixture.restartServer(0, stopped -> stopped.restoreBackup(backup));
+        simulation.runFor(60_000);
+        fixture.awaitConvergence(0, 1);
+    }
+
+    private void setState(String type, String name, String value) {
+        simulation.awaitResult(owner.sendEvents(
+                fixture.roomId(), List.of(owner.createBody(type, "", "{\"" + name + "\":\"" + value + "\"}"))));
+    }
+
+    private String readTopic() {
+        Room room = fixture.getRoom(1);
+        int position = requireNonNull(room.getCurrentState().get(TOPIC, "")).getPosition();
+        return new String(room.getEvent(position).getBody().content(), UTF_8);
+    }
+
+    private static List<String> listTopics(Room room) {
+        return room.getStateGraph().listEventsOfKey(TOPIC, "").stream()
+                .map(event ->
+                        new String(room.getEvent(event.getPosition()).getBody().content(), UTF_8))
+                .toList();
+    }
+}
