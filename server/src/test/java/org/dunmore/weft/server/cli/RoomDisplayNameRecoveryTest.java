@@ -7,15 +7,11 @@ import java.util.Map;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A user sets a display name for one room while a restored server cannot reach the room's other server. */
 @Tag("slow")
 class RoomDisplayNameRecoveryTest extends FederationFixture {
     @Test
-    @ExpectedToFail(
-            value = "after a restart, a client's member event counts as a returned one",
-            withExceptions = AssertionError.class)
     void displayNameOfARoomSurvivesARestartDuringARecovery() throws Exception {
         String memberPath = "/rooms/" + roomId + "/state/m.room.member/@alice:north";
         addSouth();

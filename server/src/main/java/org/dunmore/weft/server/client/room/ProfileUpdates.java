@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
@@ -30,6 +31,9 @@ final class ProfileUpdates {
     private static final String USER_PREFIX = "changed";
     private static final String MEMBER_PREFIX = "returned";
 
+    /** Its rows name the latest member event that this disk has written while an update of that member was or could become due. */
+    private static final String AUTHORED_PREFIX = "authored";
+
     private static final long POLL_MILLIS = 500;
     private static final int MAX_UPDATES_PER_POLL = 64;
 
@@ -40,8 +44,16 @@ final class ProfileUpdates {
                     RoomId.parse(json.get("room_id").stringValue()));
         }
 
+        ObjectNode toJson() {
+            return JsonFields.createObject().put("user_id", userId).put("room_id", roomId.toString());
+        }
+
         String[] createKey() {
-            return new String[] {MEMBER_PREFIX, userId, roomId.toString()};
+            return createKey(MEMBER_PREFIX);
+        }
+
+        String[] createKey(String prefix) {
+            return new String[] {prefix, userId, roomId.toString()};
         }
     }
 
@@ -141,30 +153,38 @@ final class ProfileUpdates {
                 roomLengthsByMember.remove(member);
                 return;
             }
-            if (roomLength != null && room != null && !hasLaterMemberEvent(room, userId, roomLength)) {
+            if (roomLength != null && room != null && !hasLaterMemberEvent(room, member, roomLength)) {
                 memberUpdater.accept(room, userId);
             }
             roomLengthsByMember.remove(member);
             table.delete(member.createKey());
+            if (!changedUserIds.contains(userId)) {
+                table.delete(member.createKey(AUTHORED_PREFIX));
+            }
         });
     }
 
+    /** Records that {@code event}, a member event of its own sender, is no returned one. */
+    void recordAuthoredEvent(Room room, StoredEvent event) {
+        Member member = new Member(event.getSender(), room.getId());
+        if (changedUserIds.contains(member.userId) || table.contains(member.createKey())) {
+            table.put(member.toJson().put("event_id", event.getId().toString()), member.createKey(AUTHORED_PREFIX));
+        }
+    }
+
     /** A member event that a client has written after the change may hold a name for that room. */
-    private boolean hasLaterMemberEvent(Room room, String userId, int roomLength) {
-        StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
+    private boolean hasLaterMemberEvent(Room room, Member member, int roomLength) {
+        StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, member.userId);
+        ObjectNode authored = table.find(member.createKey(AUTHORED_PREFIX));
         return event != null
                 && event.getPosition() >= roomLength
-                && recovery.isAuthoredSinceStart(room, event.getPosition());
+                && authored != null
+                && authored.get("event_id").stringValue().equals(event.getId().toString());
     }
 
     private void addMember(Member member, int roomLength) {
         roomLengthsByMember.put(member, roomLength);
-        table.put(
-                JsonFields.createObject()
-                        .put("user_id", member.userId)
-                        .put("room_id", member.roomId.toString())
-                        .put("room_length", roomLength),
-                member.createKey());
+        table.put(member.toJson().put("room_length", roomLength), member.createKey());
     }
 
     private boolean mayRoomsReturn() {
@@ -194,7 +214,13 @@ final class ProfileUpdates {
             var _ = updateMember(member.userId, member.roomId).whenComplete((_, _) -> runningUpdates.remove(member));
         }
         if (roomLengthsByMember.isEmpty() && !mayRoomsReturn()) {
-            changedUserIds.forEach(userId -> table.delete(USER_PREFIX, userId));
+            for (String userId : changedUserIds) {
+                table.delete(USER_PREFIX, userId);
+                table.list(AUTHORED_PREFIX, userId).stream()
+                        .map(Member::fromJson)
+                        .filter(member -> !table.contains(member.createKey()))
+                        .forEach(member -> table.delete(member.createKey(AUTHORED_PREFIX)));
+            }
             changedUserIds.clear();
         }
         schedulePoll();

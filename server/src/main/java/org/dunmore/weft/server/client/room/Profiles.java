@@ -59,6 +59,7 @@ public final class Profiles {
         edits = new EditedFields(context, Table.PROFILES);
         context.gateway().getReplicatedStore().setResolver(Table.PROFILES, this::mergeProfiles);
         updates = new ProfileUpdates(context, this::updateMemberEvent);
+        rooms.setOwnMembershipListener(updates::recordAuthoredEvent);
         profiles.addReturnListener(key -> propagateMergedProfile(key[0]));
         queries.addHandler(QUERY_TYPE, query -> {
             String userId = query.getString("user_id");

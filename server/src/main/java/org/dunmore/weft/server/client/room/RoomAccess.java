@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
@@ -33,10 +34,16 @@ import tools.jackson.databind.node.ObjectNode;
 public final class RoomAccess {
     private final ServerContext context;
     private final Accounts accounts;
+    private BiConsumer<Room, StoredEvent> ownMembershipListener = (_, _) -> {};
 
     public RoomAccess(ServerContext context, Accounts accounts) {
         this.context = context;
         this.accounts = accounts;
+    }
+
+    /** Sets the callback for each member event of its own sender that {@link #authorEvent} appends. */
+    void setOwnMembershipListener(BiConsumer<Room, StoredEvent> listener) {
+        ownMembershipListener = listener;
     }
 
     public static RoomId parseRoomId(Request request) {
@@ -133,6 +140,9 @@ public final class RoomAccess {
         try {
             StoredEvent event = appendEvent(room, createBody(sender, type, stateKey, content));
             context.gateway().getRecovery().recordAuthoredEvent(room, event);
+            if (isOwnMembership) {
+                ownMembershipListener.accept(room, event);
+            }
             return event;
         } catch (UnauthorizedException e) {
             // The broken rule may describe the room, such as by naming a creator.
