@@ -3,7 +3,7 @@
 ## Problem
 
 A replica is down during `weft user reset-password`. The owner's disk then dies, and the empty server reaches only that replica.
-The old password and the ended logins work until a replica with the reset answers. The recovery tester found this.
+The old password and the ended logins worked until a replica with the reset answered. The recovery tester found this.
 
 ## Why no fix keeps a split available
 
@@ -26,7 +26,15 @@ The owner's empty disk and south's disk are the same in both runs, and so is eve
 
 ## Decision
 
-The returned credentials work, as those of a backup do. The first replica with the reset ends them, and also the logins that were made with the old password meanwhile
-(`OutdatedDiskTest.currentReplicaEndsWhatAnOutdatedOneHasRevived`). The operator, who knows which run this is, can repeat the reset at once.
+The argument covers logins, which must send. It does not cover passwords: a new login is no send, and the operator of a cut-off server can set a password.
 
-`OutdatedDiskTest.outdatedReplicaRevivesNoPasswordAfterAWipe` stays marked as expected to fail.
+| Returned to an empty disk | Until every replica that the log names has answered |
+|---|---|
+| A password | Gets 503, whether it is right or wrong, in a login and in every other check of a password. A hash that was set after the wipe names that wipe, and works |
+| A login | Works, as that of a backup does. The first replica with the reset ends it (`OutdatedDiskTest.currentReplicaEndsWhatAnOutdatedOneHasRevived`) |
+
+`OutdatedDiskTest.outdatedReplicaRevivesNoPasswordAfterAWipe` shows the first row. `outdatedReplicaRevivesNoLoginAfterAWipe` is marked as expected to fail.
+
+**Cost.** After a wipe with one unreachable replica, a user without a login cannot log in for up to 7 days, unless the operator resets the password, revokes that replica's key or accepts the loss.
+
+**Not covered.** A restored backup's passwords work in a split, because every user whose login followed the backup needs one to send. A password also works while only an unknown replica holds its replacement ([two stages](log-completeness.md#two-stages)).

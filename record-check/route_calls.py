@@ -205,6 +205,7 @@ def call_admin_account_routes(call: CallRoute, values: Json) -> None:
     account = {"username": "routes_created", "password": PASSWORD}
     call("POST /users/validate", account)
     call("POST /users", account)
+    call("POST /users/confirm", {"username": account["username"]})
     call("GET /users")
     call("POST /users/join", {"username": account["username"], "room": values["roomId"]})
     for password_action, closing_action in [("reset_password", "suspend"), ("reactivate", "deactivate")]:

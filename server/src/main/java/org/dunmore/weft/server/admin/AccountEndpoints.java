@@ -14,6 +14,7 @@ import org.dunmore.weft.server.client.room.Profiles;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The operator's control of users and registration tokens. */
@@ -43,18 +44,22 @@ record AccountEndpoints(
                     if (isNew) {
                         profiles.initializeProfile(userId, profile);
                     }
+                    String warning = isNew ? findWarning(userId) : null;
                     return Response.fromJson(
-                            isNew && accounts.isRecoveringAccounts()
-                                    ? Map.of("user_id", userId, "warning", describeLostAccount(userId))
-                                    : Map.of("user_id", userId));
+                            warning == null ? Map.of("user_id", userId) : Map.of("user_id", userId, "warning", warning));
                 });
     }
 
-    private String describeLostAccount(String userId) {
-        return "a lost account may have the ID " + userId + ". "
-                + (accounts.hasLostAllAccounts()
-                        ? "The new password then opens that account and its rooms, so give it only to their owner"
-                        : "It is locked if that returns, unless \"weft user reset-password\" confirms the same owner");
+    private @Nullable String findWarning(String userId) {
+        String advice = "\"weft user confirm\" says that this is the same person";
+        if (accounts.isHolderInDoubt(userId)) {
+            return "stored rooms show that " + userId + " had a holder. The account reads and writes nothing until "
+                    + advice;
+        }
+        return accounts.isRecoveringAccounts()
+                ? "a lost account may have the ID " + userId
+                        + ". If that returns, the new one reads and writes nothing until " + advice
+                : null;
     }
 
     Response validateUser(Request request) {
@@ -93,15 +98,19 @@ record AccountEndpoints(
         return operation.apply(getUsername(body), body.getString("password")).thenApply(_ -> Response.EMPTY_OBJECT);
     }
 
+    Response confirmHolder(Request request) {
+        return changeUser(request, accounts::confirmHolder);
+    }
+
     Response suspendUser(Request request) {
-        return restrictUser(request, accounts::suspendUser);
+        return changeUser(request, accounts::suspendUser);
     }
 
     Response deactivateUser(Request request) {
-        return restrictUser(request, accounts::deactivateUser);
+        return changeUser(request, accounts::deactivateUser);
     }
 
-    private Response restrictUser(Request request, UnaryOperator<String> operation) {
+    private Response changeUser(Request request, UnaryOperator<String> operation) {
         JsonFields body = JsonFields.parseBody(request).requireOnlyProperties("username");
         return Response.fromJson(Map.of("user_id", operation.apply(getUsername(body))));
     }

@@ -64,6 +64,7 @@ public final class AdminApi {
         api.addAsyncRoute("POST", "/users/validate", serverLog.awaitRows(accounts::validateUser));
         api.addAsyncRoute("POST", "/users/join", serverLog.awaitRowsAsync(accounts::joinRoom));
         api.addAsyncRoute("POST", "/users/reset_password", serverLog.awaitRowsAsync(accounts::resetPassword));
+        api.addAsyncRoute("POST", "/users/confirm", serverLog.awaitRows(accounts::confirmHolder));
         api.addAsyncRoute("POST", "/users/suspend", serverLog.awaitRows(accounts::suspendUser));
         api.addAsyncRoute("POST", "/users/deactivate", serverLog.awaitRows(accounts::deactivateUser));
         api.addAsyncRoute("POST", "/users/reactivate", serverLog.awaitRowsAsync(accounts::reactivateUser));

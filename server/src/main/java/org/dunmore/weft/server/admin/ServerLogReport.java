@@ -25,6 +25,7 @@ public record ServerLogReport(
         boolean complete,
         List<String> awaitedServers,
         List<String> lockedUserIds,
+        List<String> unconfirmedUserIds,
         List<String> unsupportedServers,
         Map<String, Long> hostedBytes) {
     /** A replica that has not responded for this long is reported. */
@@ -62,6 +63,7 @@ public record ServerLogReport(
                 status.complete(),
                 status.awaitedServerNames(),
                 context.clientApi().getAccounts().listLockedUserIds(),
+                context.clientApi().getAccounts().listUnconfirmedUserIds(),
                 status.unsupportedServerNames(),
                 context.node().getLogHost().getBytesByOwner());
     }
@@ -90,6 +92,11 @@ public record ServerLogReport(
         if (!lockedUserIds.isEmpty()) {
             problems.add(lockedUserIds.size() + " accounts are locked after a data loss, including "
                     + truncateNames(lockedUserIds) + ". Run \"weft user reset-password\" for their owners.");
+        }
+        if (!unconfirmedUserIds.isEmpty()) {
+            problems.add(unconfirmedUserIds.size() + " added accounts have the user IDs of lost ones, including "
+                    + truncateNames(unconfirmedUserIds)
+                    + ". Run \"weft user confirm\" for each that went to the same person, and \"weft user reset-password\" for the owners of the others.");
         }
         if (!uncopiedRecords.isEmpty() && listRespondingReplicas().isEmpty()) {
             problems.add("Only this disk holds these records: " + uncopiedRecords

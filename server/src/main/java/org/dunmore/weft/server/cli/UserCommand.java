@@ -196,16 +196,24 @@ final class UserCommand {
         setPassword(config, "/users/reset_password", username);
     }
 
+    @Command(
+            name = "confirm",
+            description = "States that accounts added after a data loss went to the former holders of their names.")
+    void confirmHolders(
+            @Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME", arity = "1..*") List<String> usernames) {
+        usernames.forEach(username -> changeUser(config, "/users/confirm", username, "Confirmed"));
+    }
+
     @Command(name = "suspend", description = "Ends the user's logins until a reactivation. They stay in their rooms.")
     void suspendUser(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username) {
-        restrictUser(config, "/users/suspend", username, "Suspended");
+        changeUser(config, "/users/suspend", username, "Suspended");
     }
 
     @Command(
             name = "deactivate",
             description = "Ends the user's logins and memberships. This cannot be undone. Their messages stay.")
     void deactivateUser(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username) {
-        restrictUser(config, "/users/deactivate", username, "Deactivated");
+        changeUser(config, "/users/deactivate", username, "Deactivated");
     }
 
     @Command(
@@ -232,7 +240,7 @@ final class UserCommand {
         }
     }
 
-    private void restrictUser(ConfigOption config, String path, String username, String resultLabel) {
+    private void changeUser(ConfigOption config, String path, String username, String resultLabel) {
         JsonNode response = JsonClient.forAdminApi(config.loadConfig()).post(path, Map.of("username", username));
         spec.commandLine()
                 .getOut()

@@ -141,25 +141,37 @@ class OutdatedDiskTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an outdated replica is indistinguishable from a current one, and a split must refuse no send",
-            withExceptions = AssertionError.class)
     void outdatedReplicaRevivesNoPasswordAfterAWipe() throws Exception {
         wipeAfterResetThatSouthMissed();
 
-        assertThat(catchThrowable(() -> logIn("north"))).isNotNull();
+        assertThatThrownBy(() -> logIn("north")).hasMessageContaining("operator for a new password");
+
+        TrainingRun.createRoom(alice, "Sends of returned logins work");
+        federation.createAdminClient("north").post("/users/reset_password", Map.of("username", "amina", "password", PASSWORD));
+        logIn("north");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an outdated replica is indistinguishable from a current one, and a split must refuse no send",
+            withExceptions = AssertionError.class)
+    void outdatedReplicaRevivesNoLoginAfterAWipe() throws Exception {
+        JsonClient phone = logIn("north");
+        wipeAfterResetThatSouthMissed();
+
+        assertThat(catchThrowable(() -> phone.get("/account/whoami"))).isNotNull();
     }
 
     @Test
     void currentReplicaEndsWhatAnOutdatedOneHasRevived() throws Exception {
-        wipeAfterResetThatSouthMissed();
         JsonClient phone = logIn("north");
+        wipeAfterResetThatSouthMissed();
 
         federation.startServer("east");
 
         waitUntil(() -> String.valueOf(catchThrowable(() -> phone.get("/account/whoami")))
                 .contains("the access token is not valid"));
-        assertThatThrownBy(() -> logIn("north")).hasMessageContaining("password");
+        assertThatThrownBy(() -> logIn("north")).hasMessageContaining("the password is wrong");
     }
 
     @Test

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server is restored in a split, and the records of its lost disk return at the heal. */
 class AccountMergeTest {
@@ -121,14 +120,14 @@ class AccountMergeTest {
 
         mergeLogs();
 
-        assertThat(newcomer.get("/account/whoami").status()).isEqualTo(isReset ? 200 : 401);
-        assertThat(restored.api.getAccounts().isLocked(newcomer.id)).isEqualTo(!isReset);
+        for (User user : List.of(newcomer, restored.toUser(restored.logIn("doctor", SPLIT_PASSWORD)))) {
+            assertThat(List.of(user.get("/sync"), user.get("/devices"), user.post("/createRoom", "{}")))
+                    .allSatisfy(reply -> assertThat(reply.status()).isEqualTo(isReset ? 200 : 503));
+        }
+        assertThat(restored.api.getAccounts().isHolderInDoubt(newcomer.id)).isEqualTo(!isReset);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "on an empty disk, nothing tells a former user from a new one with the same name",
-            withExceptions = AssertionError.class)
     void accountThatIsAddedOnAnEmptyDiskReadsNoLostRoomWithoutAReset() {
         String roomId = getUser(lost, oldToken).createRoom("{}");
         restored = new ApiFixture(lost, new MemoryStore());
@@ -142,11 +141,52 @@ class AccountMergeTest {
                 .isNotEqualTo(200);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addedAccountReadsARoomThatReturnsWithoutTheLogOnlyAfterAConfirmation(boolean isRoomFirst) {
+        String roomId = getUser(lost, oldToken).createRoom("{}");
+        restored = new ApiFixture(lost, new MemoryStore());
+        ApiFixture.runOnLoop(() -> restored.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean isLossSuspected() {
+                return true;
+            }
+        });
+        if (isRoomFirst) {
+            restored.pullFrom(lost, roomId);
+        }
+        createUser(restored, SPLIT_PASSWORD);
+        User user = getUser(restored, logIn(restored, SPLIT_PASSWORD));
+        if (!isRoomFirst) {
+            restored.pullFrom(lost, roomId);
+        }
+        ApiFixture.runOnLoop(restored::restartServer);
+
+        user.get("/rooms/" + roomId + "/messages?dir=b").assertError(503, "ORG.DUNMORE.WEFT_CATCHING_UP");
+        assertThat(restored.api.getAccounts().listUnconfirmedUserIds()).containsExactly(user.id);
+        ApiFixture.runOnLoop(() -> restored.api.getAccounts().confirmHolder("nurse"));
+        mergeLogs();
+
+        user.get("/rooms/" + roomId + "/messages?dir=b").assertOk();
+    }
+
+    @Test
+    void confirmationRevivesNoReplacedPassword() {
+        resetPassword(lost, LOST_PASSWORD);
+        ApiFixture.runOnLoop(() -> restored.api.getAccounts().confirmHolder("nurse"));
+
+        mergeLogs();
+
+        assertThat(listValidPasswords()).doesNotContain(OLD_PASSWORD);
+        assertThat(listValidTokens(oldToken)).isEmpty();
+    }
+
     @Test
     void loginWithTheDeviceIdOfAnEndedLoginInheritsNoKeys() {
         TestDevice phone = new TestDevice(getUser(lost, oldToken));
         restored = new ApiFixture(lost, new MemoryStore());
         createUser(restored, SPLIT_PASSWORD);
+        ApiFixture.runOnLoop(() -> restored.api.getAccounts().confirmHolder("nurse"));
         mergeLogs();
 
         User user = restored.toUser(restored.getAnonymousUser()

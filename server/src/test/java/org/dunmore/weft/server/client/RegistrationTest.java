@@ -102,9 +102,10 @@ class RegistrationTest {
         }
         ApiFixture.submitToLoop(() -> server.api.getAccounts().createUser("amal", "secret password"))
                 .join();
-        server.toUser(server.logIn("amal", "secret password"))
-                .sendText(roomId, "back")
-                .assertOk();
+        var amalAgain = server.toUser(server.logIn("amal", "secret password"));
+        amalAgain.sendText(roomId, "back").assertError(503, "ORG.DUNMORE.WEFT_CATCHING_UP");
+        ApiFixture.runOnLoop(() -> server.api.getAccounts().confirmHolder("amal"));
+        amalAgain.sendText(roomId, "back").assertOk();
     }
 
     @Test

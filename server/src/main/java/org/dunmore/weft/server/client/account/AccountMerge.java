@@ -13,6 +13,12 @@ final class AccountMerge {
     /** Marks an account whose holder or password is in doubt. Only the operator can end that. */
     static final String LOCKED = "locked";
 
+    /** Marks an account that the operator has created, without saying that its holder is a former holder of the user ID. */
+    static final String ADDED = "added";
+
+    /** Marks an {@link #ADDED} account whose user ID had a holder before. Its logins stay, but wait for the operator. */
+    static final String UNCONFIRMED = "unconfirmed";
+
     /** A random ID for each of the latest passwords that the operator has set, oldest first. */
     private static final String GRANT_IDS = "grant_ids";
 
@@ -38,7 +44,11 @@ final class AccountMerge {
     /** {@code authored} says that this disk wrote {@code preferred} after it had lost {@code other}. */
     static ObjectNode mergeAccounts(ObjectNode preferred, ObjectNode other, boolean authored) {
         AccountState state = Collections.max(List.of(AccountState.readFrom(preferred), AccountState.readFrom(other)));
-        if (!(authored && hasFurtherGrant(preferred, other))) {
+        boolean replacesOther = authored && hasFurtherGrant(preferred, other);
+        if (replacesOther ? preferred.has(ADDED) : other.has(UNCONFIRMED)) {
+            preferred.put(UNCONFIRMED, true);
+        }
+        if (!replacesOther) {
             boolean samePassword =
                     preferred.has(PASSWORD_HASH) && preferred.get(PASSWORD_HASH).equals(other.get(PASSWORD_HASH));
             if (state == AccountState.ACTIVE && (!samePassword || other.has(LOCKED))) {

@@ -42,6 +42,9 @@ public final class Accounts {
     /** A property of a password hash, so it follows that hash through merges and ends with it. */
     private static final String TEMPORARY = "temporary";
 
+    /** A property of a password hash that was set after a wipe. Its value, {@link DataLoss#wallMillis}, identifies that wipe. */
+    private static final String WIPE_TIME = "wipe_ts";
+
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
 
     private final ServerContext context;
@@ -54,7 +57,6 @@ public final class Accounts {
     private final Set<String> temporaryPasswordUserIds = new TreeSet<>();
     private final UnverifiedAccounts unverifiedAccounts;
 
-    private final boolean startedWithoutAccounts;
     private Runnable deactivationListener = () -> {};
 
     public Accounts(ServerContext context, Devices devices) {
@@ -68,7 +70,6 @@ public final class Accounts {
         listServices()
                 .forEach(service -> statesByUser.put(service.getSenderId(context.serverName()), AccountState.ACTIVE));
         accounts.forEachLocal(this::cacheAccount);
-        startedWithoutAccounts = statesByUser.keySet().stream().noneMatch(accounts::containsLocal);
         accounts.setResolver(AccountMerge::mergeAccounts);
         accounts.addReturnListener(key -> handleReturnedAccount(key[0]));
         context.rooms().addReturnedEventListener(EventTypes.MEMBER, this::handleReturnedEvent);
@@ -91,6 +92,11 @@ public final class Accounts {
         } else {
             temporaryPasswordUserIds.remove(userId);
         }
+        devices.setUnconfirmed(
+                userId,
+                account.has(AccountMerge.UNCONFIRMED)
+                        && !account.has(AccountMerge.LOCKED)
+                        && statesByUser.get(userId) == AccountState.ACTIVE);
         if (!account.has(AccountMerge.LOCKED) || statesByUser.get(userId) != AccountState.ACTIVE) {
             lockedUserIds.remove(userId);
         } else if (lockedUserIds.add(userId)) {
@@ -101,8 +107,9 @@ public final class Accounts {
     }
 
     /**
-     * Creates an account for the operator, even one that stored history names, and returns the user ID. After a data loss, it
-     * also succeeds without a change for an account that has returned with {@code password}.
+     * Creates an account for the operator, and returns the user ID. Once stored or returned data shows that this ID had a
+     * holder, the account awaits {@link #confirmHolder}. After a data loss, the call also succeeds without a change for an
+     * account that has returned with {@code password}.
      */
     public CompletableFuture<String> createUser(String localpart, String password) {
         return createUser(localpart, password, false);
@@ -123,13 +130,13 @@ public final class Accounts {
         requireUnreserved(userId, null);
         requireUnused(userId);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenApply(passwordHash -> {
-            boolean replacesLostAccount = hasLostAllAccounts();
-            insertUser(
-                    replacesLostAccount
-                            ? AccountMerge.addGrant(createAccount(userId), devices.getLogId())
-                            : createAccount(userId).put(AccountMerge.GRANT_LOG_ID, devices.getLogId()),
-                    isTemporary ? passwordHash.put(TEMPORARY, true) : passwordHash);
-            if (!replacesLostAccount && isRecoveringAccounts()) {
+            ObjectNode account = AccountMerge.addGrant(createAccount(userId), devices.getLogId())
+                    .put(AccountMerge.ADDED, true);
+            if (context.rooms().getRooms().stream().anyMatch(room -> hasOwnMemberEvent(userId, room))) {
+                account.put(AccountMerge.UNCONFIRMED, true);
+            }
+            insertUser(account, isTemporary ? passwordHash.put(TEMPORARY, true) : passwordHash);
+            if (context.gateway().getRecovery().isLossSuspected()) {
                 unverifiedAccounts.recordRegistration(userId);
             }
             return userId;
@@ -143,12 +150,21 @@ public final class Accounts {
     }
 
     /**
-     * The operator of an empty disk creates the former users again. On any other disk a free user ID looks unused, so its new
-     * account is another person's, and is locked if a lost one returns.
+     * Records that the holder of an account from {@link #createUser} is the former holder of its user ID, and returns that ID.
+     * The password and the logins stay. It may precede the return of the lost account.
      */
-    public boolean hasLostAllAccounts() {
-        DataLoss dataLoss = context.gateway().getRecovery().getStatus().dataLoss();
-        return startedWithoutAccounts || (dataLoss != null && dataLoss.cause() == DataLoss.Cause.EMPTY_DIRECTORY);
+    public String confirmHolder(String localpart) {
+        String userId = getExistingUserId(localpart);
+        requireActive(userId);
+        if (isLocked(userId)) {
+            throw MatrixException.createForbiddenError(
+                    "user " + userId + " is locked; \"weft user reset-password\" gives the account to its owner");
+        }
+        if (accounts.containsLocal(userId)) {
+            storeAccount(getAccount(userId).without(List.of(AccountMerge.ADDED, AccountMerge.UNCONFIRMED)), null);
+        }
+        unverifiedAccounts.removeUser(userId);
+        return userId;
     }
 
     /** Throws what {@link #createUser} would for these values, unless the cause is an existing account. Returns the user ID. */
@@ -247,6 +263,16 @@ public final class Accounts {
         return List.copyOf(lockedUserIds);
     }
 
+    /** Returns the users whose accounts await {@link #confirmHolder}. */
+    public List<String> listUnconfirmedUserIds() {
+        return devices.listUnconfirmedUserIds();
+    }
+
+    /** Returns whether the account is locked or awaits {@link #confirmHolder}, so that nothing may be written in its name. */
+    public boolean isHolderInDoubt(String userId) {
+        return isLocked(userId) || devices.isUnconfirmed(userId);
+    }
+
     /** Returns whether {@code userId} has an account that is not deactivated, and so can be a member of rooms. */
     public boolean canBeMember(String userId) {
         return statesByUser.getOrDefault(userId, AccountState.DEACTIVATED) != AccountState.DEACTIVATED;
@@ -330,18 +356,43 @@ public final class Accounts {
         if (!room.getStateGraph().namesUser(userId)) {
             return levels.listsUser(userId);
         }
-        List<StateEvent> memberEvents = Stream.iterate(
-                        room.getCurrentState().get(EventTypes.MEMBER, userId),
-                        Objects::nonNull,
-                        StateEvent::getReplacedEvent)
-                .toList();
-        return memberEvents.isEmpty()
+        return room.getCurrentState().get(EventTypes.MEMBER, userId) == null
                 || levels.getUserLevel(userId) > levels.getDefaultUserLevel()
-                || memberEvents.stream().anyMatch(event -> event.getSender().equals(userId));
+                || hasOwnMemberEvent(userId, room);
+    }
+
+    private static boolean hasOwnMemberEvent(String userId, Room room) {
+        return room.getStateGraph().namesUser(userId)
+                && Stream.iterate(
+                                room.getCurrentState().get(EventTypes.MEMBER, userId),
+                                Objects::nonNull,
+                                StateEvent::getReplacedEvent)
+                        .anyMatch(event -> event.getSender().equals(userId));
     }
 
     CompletableFuture<ObjectNode> hashPassword(String clientId, String password) {
-        return hasher.hashPassword(clientId, password);
+        return hasher.hashPassword(clientId, password).thenApply(passwordHash -> {
+            DataLoss wipe = findWipe();
+            return wipe == null ? passwordHash : passwordHash.put(WIPE_TIME, wipe.wallMillis());
+        });
+    }
+
+    /**
+     * Throws a 503 if the password of {@code userId} has returned to an empty disk, and a replica that has not answered may
+     * hold its replacement.
+     */
+    void requireCurrentPassword(String userId) {
+        DataLoss wipe = mayLackUsers() ? findWipe() : null;
+        JsonNode passwordHash = wipe == null ? null : findPasswordHash(userId);
+        if (wipe != null && passwordHash != null && passwordHash.path(WIPE_TIME).longValue(-1) != wipe.wallMillis()) {
+            throw ClientErrors.createCatchingUpError(
+                    "passwords", "retry later, or ask the server's operator for a new password");
+        }
+    }
+
+    private @Nullable DataLoss findWipe() {
+        DataLoss dataLoss = context.gateway().getRecovery().getStatus().dataLoss();
+        return dataLoss != null && dataLoss.cause() == DataLoss.Cause.EMPTY_DIRECTORY ? dataLoss : null;
     }
 
     /** Creates an account for a client. Nobody can log in to it again if {@code passwordHash} is null. */
@@ -397,8 +448,13 @@ public final class Accounts {
 
     private void handleReturnedEvent(Room room, StoredEvent event) {
         if (hasUser(event.getSender()) && unverifiedAccounts.isJoinOfOtherHolder(room, event)) {
-            storeAccount(getAccount(event.getSender()).put(AccountMerge.LOCKED, true), null);
-            devices.deleteAllDevices(event.getSender());
+            ObjectNode account = getAccount(event.getSender());
+            if (account.has(AccountMerge.ADDED)) {
+                storeAccount(account.put(AccountMerge.UNCONFIRMED, true), null);
+            } else {
+                storeAccount(account.put(AccountMerge.LOCKED, true), null);
+                devices.deleteAllDevices(event.getSender());
+            }
         }
     }
 

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -59,6 +61,9 @@ public final class Devices {
     private final SecureRandom random = new SecureRandom();
     private final Map<String, Session> sessionsByTokenHash = new LruMap<>(MAX_CACHED_SESSIONS);
 
+    /** The users whose accounts are {@link AccountMerge#UNCONFIRMED}. */
+    private final Set<String> unconfirmedUserIds = new TreeSet<>();
+
     private BiConsumer<String, String> deletionListener = (_, _) -> {};
 
     public Devices(ServerContext context) {
@@ -82,13 +87,35 @@ public final class Devices {
         account.put(LOGIN_EPOCH, Secrets.createToken(LOGIN_EPOCH_BYTES));
     }
 
-    /** Returns the session of the request's access token, or throws {@link MatrixException}. */
-    Session authenticateRequest(Request request) {
-        return getSession(request.getTokenHash(Secrets::hashToken));
+    void setUnconfirmed(String userId, boolean isUnconfirmed) {
+        if (isUnconfirmed) {
+            unconfirmedUserIds.add(userId);
+        } else {
+            unconfirmedUserIds.remove(userId);
+        }
+    }
+
+    /** Returns whether the user's logins must get no data until {@link Accounts#confirmHolder}. */
+    public boolean isUnconfirmed(String userId) {
+        return unconfirmedUserIds.contains(userId);
+    }
+
+    List<String> listUnconfirmedUserIds() {
+        return List.copyOf(unconfirmedUserIds);
     }
 
     /** Returns the session of the access token with {@code tokenHash}, or throws {@link MatrixException}. */
     Session getSession(String tokenHash) {
+        Session session = getLoginSession(tokenHash);
+        if (isUnconfirmed(session.userId())) {
+            throw ClientErrors.createCatchingUpError(
+                    "this user ID had a holder before a data loss; ask the server's operator to run \"weft user confirm\"");
+        }
+        return session;
+    }
+
+    /** Like {@link #getSession}, but also for a user who {@link #isUnconfirmed}. */
+    Session getLoginSession(String tokenHash) {
         Session session = sessionsByTokenHash.computeIfAbsent(tokenHash, this::loadSession);
         requireKnownCredentials(session.userId());
         return session;

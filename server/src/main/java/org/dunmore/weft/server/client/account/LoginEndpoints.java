@@ -73,7 +73,7 @@ public final class LoginEndpoints {
             return Response.fromJson(response);
         });
         routes.getRouter().addAsyncRoute("POST", SessionRouter.PREFIX + "/login", this::logIn);
-        routes.addRoute(
+        routes.addLoginRoute(
                 "GET",
                 "/account/whoami",
                 (_, session) -> Response.fromJson(JsonFields.createObject()
@@ -87,7 +87,7 @@ public final class LoginEndpoints {
                                         ? Map.of("org.dunmore.weft.temporary_password", BooleanNode.TRUE)
                                         : Map.of())));
         routes.addAsyncWriteRoute("POST", "/account/password", this::changePassword);
-        routes.addRoute("POST", "/logout", (_, session) -> {
+        routes.addLoginRoute("POST", "/logout", (_, session) -> {
             devices.deleteDevice(session.userId(), session.requireDevice().deviceId());
             return Response.EMPTY_OBJECT;
         });
@@ -167,6 +167,7 @@ public final class LoginEndpoints {
     private CompletableFuture<Boolean> verifyPassword(
             String clientId, String userId, List<FailureLimit> limits, JsonFields credentials) {
         String password = credentials.getString("password");
+        accounts.requireCurrentPassword(userId);
         Runnable acquirePermits = () -> {
             limits.forEach(limit -> limit.limiter.requirePermit(limit.key));
             limits.forEach(limit -> limit.limiter.acquirePermit(limit.key));

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.RateLimiter;
@@ -57,8 +58,12 @@ public final class SessionRouter {
     }
 
     public Session authenticateRequest(Request request) {
+        return authenticateRequest(request, devices::getSession);
+    }
+
+    private Session authenticateRequest(Request request, Function<String, Session> sessionGetter) {
         Session session = services.findSession(request);
-        return session != null ? session : devices.authenticateRequest(request);
+        return session != null ? session : sessionGetter.apply(request.getTokenHash(Secrets::hashToken));
     }
 
     /** Throws {@link MatrixException} if the access token with {@code tokenHash} has been revoked. */
@@ -70,6 +75,14 @@ public final class SessionRouter {
 
     public void addRoute(String method, String pattern, BiFunction<Request, Session, Response> handler) {
         router.addRoute(method, PREFIX + pattern, request -> handler.apply(request, authenticateRequest(request)));
+    }
+
+    /** Adds an endpoint that concerns only the request's own login, and so also serves a user who {@link Devices#isUnconfirmed}. */
+    void addLoginRoute(String method, String pattern, BiFunction<Request, Session, Response> handler) {
+        router.addRoute(
+                method,
+                PREFIX + pattern,
+                request -> handler.apply(request, authenticateRequest(request, devices::getLoginSession)));
     }
 
     public void addAsyncRoute(

@@ -53,10 +53,11 @@ public final class ClientErrors {
 
     /** Returns the retryable error of a server that may lack {@code subject} after a data loss. */
     public static MatrixException createCatchingUpError(String subject, String advice) {
-        return new MatrixException(
-                503,
-                CATCHING_UP,
-                "the server is fetching " + subject + " that its disk lacks from other servers; " + advice,
-                CATCH_UP_RETRY_MILLIS);
+        return createCatchingUpError(
+                "the server is fetching " + subject + " that its disk lacks from other servers; " + advice);
+    }
+
+    public static MatrixException createCatchingUpError(String message) {
+        return new MatrixException(503, CATCHING_UP, message, CATCH_UP_RETRY_MILLIS);
     }
 }

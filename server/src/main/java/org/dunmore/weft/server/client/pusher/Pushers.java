@@ -51,9 +51,9 @@ final class Pushers {
         changeListener = changeListener.andThen(listener);
     }
 
-    /** Returns false while the user's access tokens would wait too, because the server log may be about to revoke them. */
+    /** Returns false while the user's access tokens would wait too, because the server log may be about to revoke them or their holder is in doubt. */
     boolean hasKnownCredentials(String userId) {
-        return serverLog.areRowsReady() && devices.hasKnownCredentials(userId);
+        return serverLog.areRowsReady() && devices.hasKnownCredentials(userId) && !devices.isUnconfirmed(userId);
     }
 
     boolean isAllowedUrl(String url) {

@@ -89,12 +89,19 @@ public final class CatchUpInterceptor implements Router.Interceptor {
         try {
             return awaitRooms(request, handler);
         } catch (MatrixException e) {
+            boolean awaitsPassword = getSegment(request, ENDPOINT_INDEX).equals("login") && !serverLog.awaitsRecoveryKey();
             if (!e.getErrorCode().equals(ClientErrors.CATCHING_UP)
-                    || serverLog.areRoomsReady()
+                    || (serverLog.areRoomsReady() && !awaitsPassword)
                     || !waitsForAccounts(request)) {
                 throw e;
             }
-            return awaitAccounts(request, serverLog::areRoomsReady, "retry later")
+            if (!awaitsPassword) {
+                return awaitAccounts(request, serverLog::areRoomsReady, "retry later")
+                        .thenCompose(_ -> awaitRooms(request, handler));
+            }
+            // After the timeout, the handler's error has the advice for the user.
+            return awaitAccounts(request, () -> !serverLog.mayLackRows(), "retry later")
+                    .exceptionally(_ -> null)
                     .thenCompose(_ -> awaitRooms(request, handler));
         }
     }

@@ -67,7 +67,7 @@ public final class Memberships {
     }
 
     private void authorLostJoin(Room room, String userId) {
-        if (accounts.canBeMember(userId) && !accounts.isLocked(userId) && !isInviteDeclined(userId, room)) {
+        if (accounts.canBeMember(userId) && !accounts.isHolderInDoubt(userId) && !isInviteDeclined(userId, room)) {
             accounts.authorMarkedEvent(
                     room,
                     new EventBody(

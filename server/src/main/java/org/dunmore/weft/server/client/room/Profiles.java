@@ -203,7 +203,7 @@ public final class Profiles {
     private void updateMemberEvent(Room room, String userId) {
         ObjectNode profile = getLocalProfile(userId);
 
-        if (RoomAccess.isJoined(room, userId) && isOutdated(room, userId, profile) && !accounts.isLocked(userId)) {
+        if (RoomAccess.isJoined(room, userId) && isOutdated(room, userId, profile) && !accounts.isHolderInDoubt(userId)) {
             try {
                 rooms.authorEvent(
                         room,
