@@ -189,6 +189,7 @@ class RestoreAccessTest extends FederationFixture {
         Files.move(getDataDirectory(), directory.resolve("first-disk"));
         federation.startServer("north");
         federation.createAdminClient("north").post("/users", Map.of("username", "alice", "password", "alice-password"));
+        runOn("north", "user", "confirm", "alice");
         federation.startServer("south");
         awaitEqualRooms();
         TrainingRun.joinRoom(logIn("alice", "alice-password"), roomId, "south");
