@@ -32,7 +32,7 @@ A server that is cut off from all its replicas copies its log to any server that
 | Trust the roster | A stranger took a lost user's ID |
 | Also await the servers of `RoomServerSet` | That row is as outdated as the roster |
 | Choose only replicas that the roster already names | A split would leave new accounts without any copy |
-| Await every server for everything | One dead camp would block aliases, key backups, upgrades and lists after each recovery in the federation |
+| Await every server for everything | One dead camp would block lookups of aliases, key backups, upgrades and lists after each recovery in the federation |
 | **Await every server only for what cannot be undone** | Chosen |
 
 The table above now ends the first stage, `mayLackRows`. The second, `mayRowsReturn`, ends when every server has answered.
@@ -45,6 +45,7 @@ The design asked for a token that proves completeness, and for sealed results. N
 ## Cost in availability
 
 While the log is incomplete, these get 503: registrations by clients, unknown tokens, logins of unknown users, whole key backups, unknown aliases and profiles, new aliases, and invites of unknown local users. No room is deleted.
+On an old or empty disk, so do the lists of rooms, devices, pushers and tags, and the room directory. On an empty one, so do [returned passwords](outdated-replica-credentials.md).
 Sends, pushes, bridges, known logins and the operator's accounts work.
 
 | Case | Before | Now |
@@ -52,10 +53,12 @@ Sends, pushes, bridges, known logins and the operator's accounts work.
 | A restore, a wipe or a move with all replicas reachable | Until one replica had returned its rows | Until all have returned their rows and rooms |
 | The same with one dead replica | No wait | 7 days of running time, unless the operator revokes its key or accepts the loss |
 | A wipe that reaches no server | Registration worked, and tokens got 401 after 60 s without seeds | Until contact, or the same limits |
+| A wipe with one unreachable replica | Returned passwords worked | Only returned logins and the operator's new passwords work, with the same limits |
+| Any loss with one dead server that is no replica | No wait | Registrations, new aliases and unknown tokens wait, with the same limits |
 | Only bundles arrive | Until their round trip | The same limits |
 
 ## What remains
 
-Between the two stages, a row that only an unknown replica holds reads as absent. Its alias can be taken, and a message for all devices misses its device.
+Between the two stages, a row that only an unknown replica holds reads as absent. Its alias gets 404, and a message for all devices misses its device.
 
 An empty disk cannot tell a wipe from a first start after `weft init` of 0.4.0, which wrote no file `first-start`. A seed that never knew the server proves nothing, because the server may have reached only others. So that start counts as a loss.

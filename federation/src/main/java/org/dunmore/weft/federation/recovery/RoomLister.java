@@ -62,7 +62,8 @@ final class RoomLister {
             }
             cost += 1 + room.getChains().getOrigins().size() / 50;
             Branch branch = room.getServers().findLatestBranch(peerName);
-            if (branch == null) {
+            // A peer that has returned to a release without the room's version would await that room forever.
+            if (branch == null || connection.getPeer().lacksRoomVersion(room)) {
                 continue;
             }
             if (room.getServers().isJoined(peerName)) {

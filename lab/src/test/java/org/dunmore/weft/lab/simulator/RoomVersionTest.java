@@ -20,6 +20,10 @@ class RoomVersionTest {
     private final SimulatedUser invitee = simulation.getUser(OUTDATED);
 
     RoomVersionTest() {
+        removeVersionFeatures();
+    }
+
+    private void removeVersionFeatures() {
         Fixture.rewriteMessages(
                 invitee.server(),
                 message -> message instanceof Message.Hello hello
@@ -47,6 +51,27 @@ class RoomVersionTest {
                 .filteredOn(peer -> peer.missingRoomVersions().contains(RoomVersion.WEFT_2))
                 .extracting(PeerStatus::name)
                 .containsExactly(invitee.server().getName());
+    }
+
+    @Test
+    void serverThatReturnsToAnEarlierReleaseAwaitsNoRoomThatItCannotHold() {
+        SimulatedServer server = invitee.server();
+        Fixture.rewriteMessages(server, message -> message);
+        Fixture fixture = Fixture.createFixture(simulation.setRoomVersion(RoomVersion.WEFT_3), 2);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        fixture.awaitEvent(0, simulation.awaitResult(invitee.joinRoom(fixture.roomId(), fixture.getServer(0))));
+        simulation.runFor(5000);
+
+        server.kill();
+        server.restoreBackup(backup);
+        removeVersionFeatures();
+        server.start();
+        simulation.runFor(120_000);
+
+        assertThat(server.getNode().getRecovery().getStatus().recovering()).isFalse();
+        assertThat(server.getNode().getRecovery().mayLackEvents(null)).isFalse();
+        fixture.restartServer(OUTDATED, upgraded -> Fixture.rewriteMessages(upgraded, message -> message));
+        fixture.awaitEvent(OUTDATED, fixture.sendMessage(0));
     }
 
     @Test

@@ -46,7 +46,9 @@ record AccountEndpoints(
                     }
                     String warning = isNew ? findWarning(userId) : null;
                     return Response.fromJson(
-                            warning == null ? Map.of("user_id", userId) : Map.of("user_id", userId, "warning", warning));
+                            warning == null
+                                    ? Map.of("user_id", userId)
+                                    : Map.of("user_id", userId, "warning", warning));
                 });
     }
 

@@ -94,9 +94,10 @@ public record ServerLogReport(
                     + truncateNames(lockedUserIds) + ". Run \"weft user reset-password\" for their owners.");
         }
         if (!unconfirmedUserIds.isEmpty()) {
-            problems.add(unconfirmedUserIds.size() + " added accounts have the user IDs of lost ones, including "
-                    + truncateNames(unconfirmedUserIds)
-                    + ". Run \"weft user confirm\" for each that went to the same person, and \"weft user reset-password\" for the owners of the others.");
+            problems.add(
+                    unconfirmedUserIds.size() + " added accounts have the user IDs of lost ones, including "
+                            + truncateNames(unconfirmedUserIds)
+                            + ". Run \"weft user confirm\" for each that went to the same person, and \"weft user reset-password\" for the owners of the others.");
         }
         if (!uncopiedRecords.isEmpty() && listRespondingReplicas().isEmpty()) {
             problems.add("Only this disk holds these records: " + uncopiedRecords

@@ -147,7 +147,9 @@ class OutdatedDiskTest extends FederationFixture {
         assertThatThrownBy(() -> logIn("north")).hasMessageContaining("operator for a new password");
 
         TrainingRun.createRoom(alice, "Sends of returned logins work");
-        federation.createAdminClient("north").post("/users/reset_password", Map.of("username", "amina", "password", PASSWORD));
+        federation
+                .createAdminClient("north")
+                .post("/users/reset_password", Map.of("username", "amina", "password", PASSWORD));
         logIn("north");
     }
 

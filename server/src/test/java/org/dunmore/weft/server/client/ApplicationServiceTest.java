@@ -584,6 +584,44 @@ class ApplicationServiceTest {
         assertThat(texts).containsOnlyOnce("early", "m.room.member", "last");
     }
 
+    @Test
+    void inviteBeforeTheReturnOfAnAliasRepeatsNoAcknowledgedEvent() throws InterruptedException {
+        bridge.put("/directory/room/#sms_water:a.test" + AS_PHONE, "{'room_id':'" + roomId + "'}")
+                .assertOk();
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        takeTextsUntil(amal, "acknowledged");
+        openTransaction(amal, "owed");
+        ApiFixture.runOnLoop(() -> server.storageAvailable = false);
+        MemoryStore lostLog = server.copyStore();
+        ApiFixture member = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, lostLog)))
+                .join();
+        member.new User(amal.id, amal.accessToken)
+                .changeMembership(roomId, "invite", PHONE_ID)
+                .assertOk();
+        ApiFixture wiped = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, new MemoryStore())))
+                .join();
+        ApiFixture.runOnLoop(() -> wiped.gateway.mayLackRows = true);
+        serviceStatus = 200;
+        try {
+            registerService(wiped, "sms");
+            wiped.pullFrom(member, roomId);
+            while (takeAcceptedAttempt().events.stream()
+                    .noneMatch(event ->
+                            event.at("/content/membership").asString("").equals("invite"))) {
+                // Without its tips, the server repeats what the service's former member could read.
+            }
+
+            wiped.gateway.returnRecords(wiped, lostLog);
+
+            assertThat(takeTextsUntil(wiped.new User(amal.id, amal.accessToken), "last"))
+                    .containsExactly("owed", "last");
+        } finally {
+            ApiFixture.runOnLoop(() -> wiped.storageAvailable = false);
+        }
+    }
+
     private void registerService(ApiFixture fixture, String serviceId) {
         fixture.applicationServices = List.of(new ApplicationService(
                 serviceId,

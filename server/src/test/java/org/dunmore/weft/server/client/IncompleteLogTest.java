@@ -158,7 +158,9 @@ class IncompleteLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the response is built from the local rows alone", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a client that gets no response to this request cannot chat in a split",
+            withExceptions = AssertionError.class)
     void initialSyncOmitsNoLostRoom() {
         String lostRoomId = amal.user.createRoom("{}");
 
@@ -166,7 +168,6 @@ class IncompleteLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the response is built from the local rows alone", withExceptions = AssertionError.class)
     void publicRoomListOmitsNoLostEntry() {
         amal.user
                 .put("/directory/list/room/" + roomId, "{'visibility':'public'}")
@@ -176,7 +177,9 @@ class IncompleteLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the response is built from the local rows alone", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a client that gets no response to this request cannot chat in a split",
+            withExceptions = AssertionError.class)
     void pushRuleSetOmitsNoLostRule() {
         amal.user
                 .put("/pushrules/global/content/cholera", "{'pattern':'cholera','actions':['notify']}")
@@ -186,7 +189,6 @@ class IncompleteLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the response is built from the local rows alone", withExceptions = AssertionError.class)
     void wholeProfileOmitsNoLostField() {
         amal.user
                 .put("/profile/@amal:a.test/displayname", "{'displayname':'Dr Haddad'}")
@@ -196,9 +198,6 @@ class IncompleteLogTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "aliases wait only for the replicas that the roster names",
-            withExceptions = AssertionError.class)
     void aliasThatOnlyAnUnknownReplicaHoldsIsNotTaken() {
         amal.user
                 .put("/directory/room/#ward:a.test", "{'room_id':'" + roomId + "'}")

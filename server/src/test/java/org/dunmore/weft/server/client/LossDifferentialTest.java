@@ -47,7 +47,7 @@ class LossDifferentialTest {
     private final List<String> paths = new ArrayList<>();
 
     /** These must work in a split, and so show only what has returned. They are compared at the end. */
-    private final List<String> partialPaths = List.of("/pushrules/", "/profile/USER", "/publicRooms");
+    private final List<String> partialPaths = List.of("/pushrules/");
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -142,7 +142,10 @@ class LossDifferentialTest {
                 "/directory/room/#shared:a.test",
                 "/joined_rooms",
                 "/profile/@absent:a.test",
+                "/profile/@di:a.test",
                 "/profile/@di:a.test/displayname",
+                "/profile/USER",
+                "/publicRooms",
                 "/pushers",
                 "/register/available?username=bo",
                 "/rooms/" + sharedRoomId + "/event/" + eventId,

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A user's settings are later than the backup, and the restored server's log has not returned. */
 @Timeout(120)
@@ -76,6 +77,63 @@ class LostSettingsTest {
         restored.gateway.returnRecords(restored, lost.store);
 
         getUser(restored).get(ignoredPath).assertBody(content);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "{'@bo:a.test':{}}"})
+    void listOfALoginAfterTheLossKeepsTheLostEntries(String users) {
+        ApiFixture.submitToLoop(() -> lost.api.getAccounts().createUser("nurse", "password"))
+                .join();
+        ApiFixture restored = restoreBackup(lost.copyStore());
+        String path = ignoredPath.replace(amal.id, "@nurse:a.test");
+        String lostContent = "{'ignored_users':{'@bo:a.test':{},'@cy:a.test':{}}}";
+        lost.toUser(lost.logIn("nurse", "password")).put(path, lostContent).assertOk();
+        User nurse = restored.toUser(restored.logIn("nurse", "password"));
+        ApiFixture.runOnLoop(restored::restartServer);
+
+        nurse.put(path, "{'ignored_users':" + users + "}").assertOk();
+        restored.gateway.returnRecords(restored, lost.store);
+
+        nurse.get(path).assertBody(lostContent);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a request does not say which version of a list its client has seen",
+            withExceptions = AssertionError.class)
+    void listOfAnOldLoginThatMissedTheLostVersionKeepsItsEntries() {
+        ApiFixture.submitToLoop(() -> lost.api.getAccounts().createUser("nurse", "password"))
+                .join();
+        User idleDevice = lost.toUser(lost.logIn("nurse", "password"));
+        ApiFixture restored = restoreBackup(lost.copyStore());
+        String path = ignoredPath.replace(amal.id, idleDevice.id);
+        String lostContent = "{'ignored_users':{'@bo:a.test':{},'@cy:a.test':{}}}";
+        requireSuccess(lost.toUser(lost.logIn("nurse", "password")).put(path, lostContent));
+        User nurse = restored.new User(idleDevice.id, idleDevice.accessToken);
+
+        requireSuccess(nurse.put(path, "{'ignored_users':{'@bo:a.test':{}}}"));
+        restored.gateway.returnRecords(restored, lost.store);
+
+        nurse.get(path).assertBody(lostContent);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a rollback looks like a restart, so the edits of the snapshot count as later than the lost version",
+            withExceptions = AssertionError.class)
+    void rollbackToAnUnfinishedRecoveryReturnsNoSettingToTheSnapshotsValue() {
+        String tagsPath = "/user/" + amal.id + "/rooms/" + roomId + "/tags";
+        ApiFixture recovering = restoreBackup();
+        requireSuccess(getUser(recovering).put(tagsPath + "/u.first", "{'order':0}"));
+        MemoryStore snapshot = recovering.copyStore();
+        requireSuccess(getUser(recovering).put(tagsPath + "/u.first", "{'order':1}"));
+        ApiFixture rolledBack = restoreBackup(snapshot);
+
+        requireSuccess(getUser(rolledBack).put(tagsPath + "/u.second", "{}"));
+        rolledBack.gateway.returnRecords(rolledBack, recovering.store);
+
+        getUser(rolledBack).get(tagsPath).assertBody("{'tags':{'u.first':{'order':1},'u.second':{}}}");
     }
 
     @Test

@@ -21,9 +21,9 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.server.client.common.NewLogins;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.http.MatrixException;
-import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -56,6 +56,7 @@ public final class Devices {
     private final ReplicatedTable devices;
     private final ReplicatedTable tokens;
     private final ReplicatedTable accounts;
+    private final NewLogins newLogins;
     private final RoomGateway gateway;
     private final ServerLogGate serverLog;
     private final SecureRandom random = new SecureRandom();
@@ -72,6 +73,7 @@ public final class Devices {
         devices = new ReplicatedTable(context, Table.DEVICES);
         tokens = new ReplicatedTable(context, Table.ACCESS_TOKENS);
         accounts = new ReplicatedTable(context, Table.ACCOUNTS);
+        newLogins = new NewLogins(context);
         devices.setResolver((preferred, _, _) -> preferred);
         for (ReplicatedTable table : List.of(devices, tokens, accounts)) {
             table.addReturnListener(_ -> sessionsByTokenHash.clear());
@@ -212,6 +214,10 @@ public final class Devices {
                 deleteDevice(userId, deviceId);
             } else {
                 deleteOldestDeviceIfFull(userId, existing);
+            }
+            // A client that names its device may continue a lost login.
+            if (options.deviceId() == null) {
+                newLogins.recordDevice(userId, deviceId);
             }
             device = JsonFields.createObject()
                     .put("device_id", deviceId)

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
@@ -138,7 +139,7 @@ final class RoomTransactions {
             if (aliasFilter != null) {
                 return new Reader(timeline.getView(room), aliasFilter).replayEvents();
             }
-            replayCursors.setPosition(room, replayEndPositions.getPosition(room));
+            advanceReplay(room, replayEndPositions.getPosition(room));
         }
         BiPredicate<StoredEvent, EventBody> filter = selector.createFilter(room);
         if (filter == null && selector.mayLackAliases()) {
@@ -191,11 +192,27 @@ final class RoomTransactions {
         replayEndPositions.setPosition(room, Math.max(position + 1, replayEndPositions.getPosition(room)));
     }
 
+    private void advanceReplay(Room room, int position) {
+        replayCursors.setPosition(room, position);
+        addTipsBeforeCursor(room);
+    }
+
     /** Without tips, a data loss would send the history that precedes the service's registration. */
     private void recordSkippedHistory(Room room) {
+        if (tips.listEventIds(room).isEmpty()) {
+            addTipsBeforeCursor(room);
+        }
+    }
+
+    private void addTipsBeforeCursor(Room room) {
         int position = logCursors.getPosition(room);
-        if (position > 0 && tips.listEventIds(room).isEmpty()) {
-            tips.addEvents(room, Math.max(0, position - MAX_SCANNED_EVENT_COUNT), position);
+        addTips(room, Math.max(0, position - MAX_SCANNED_EVENT_COUNT), position);
+    }
+
+    /** A tip says that the service needs none of its ancestors, which is unknown while any awaits the replay. */
+    private void addTips(Room room, int startPosition, int endPosition) {
+        if (startPosition < endPosition && !hasReplayRange(room)) {
+            tips.addEvents(room, startPosition, endPosition);
         }
     }
 
@@ -215,15 +232,12 @@ final class RoomTransactions {
 
         Transaction readEvents() {
             int startPosition = logCursors.getPosition(room);
-            List<Integer> tipPositions = tips.listEventIds(room).stream()
-                    .map(room::findPosition)
-                    .filter(position -> position >= startPosition)
-                    .toList();
+            Predicate<StoredEvent> isAcknowledged = createAcknowledgedTest(startPosition);
             IntList rejectedPositions = new IntArrayList();
             int endPosition = logCursors.readEntries(room, room.getLength(), transaction, position -> {
                 StoredEvent event = room.getEvent(position);
                 transaction.addIdInput(event.getId());
-                if (tipPositions.stream().noneMatch(tipPosition -> view.isInPast(event, tipPosition))) {
+                if (!isAcknowledged.test(event)) {
                     addEvent(event);
                     if (selector.mayLackAliases()
                             && event.isAccepted()
@@ -240,7 +254,7 @@ final class RoomTransactions {
                     logCursors.setPosition(room, endPosition);
                     rejectedPositions.forEach((int position) -> extendReplayRange(room, position));
                     if (!transaction.isEmpty()) {
-                        tips.addEvents(room, startPosition, endPosition);
+                        addTips(room, startPosition, endPosition);
                     }
                 }
             });
@@ -249,16 +263,31 @@ final class RoomTransactions {
         Transaction replayEvents() {
             // The service would discard a transaction with the ID of the first pass.
             transaction.addIdInput(REPLAY_ID_INPUT);
+            Predicate<StoredEvent> isAcknowledged = createAcknowledgedTest(replayCursors.getPosition(room));
             int endPosition =
                     replayCursors.readEntries(room, replayEndPositions.getPosition(room), transaction, position -> {
-                        transaction.addIdInput(room.getEvent(position).getId());
-                        addEvent(room.getEvent(position));
+                        StoredEvent event = room.getEvent(position);
+                        transaction.addIdInput(event.getId());
+                        if (isAcknowledged.test(event)) {
+                            retractIfVoid(event);
+                        } else {
+                            addEvent(event);
+                        }
                     });
             return transaction.setAcknowledgement(() -> {
                 if (!room.isDeleted()) {
-                    replayCursors.setPosition(room, endPosition);
+                    advanceReplay(room, endPosition);
                 }
             });
+        }
+
+        /** Returns a test of the events from {@code startPosition} on for being in the past of a tip. */
+        private Predicate<StoredEvent> createAcknowledgedTest(int startPosition) {
+            List<Integer> tipPositions = tips.listEventIds(room).stream()
+                    .map(room::findPosition)
+                    .filter(position -> position >= startPosition)
+                    .toList();
+            return event -> tipPositions.stream().anyMatch(tipPosition -> view.isInPast(event, tipPosition));
         }
 
         Transaction readRetractions(Retractions retractions) {

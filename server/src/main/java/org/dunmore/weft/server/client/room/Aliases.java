@@ -141,10 +141,16 @@ public final class Aliases {
                 result -> new ResolvedAlias(RoomId.parse(result.getString("room_id")), result.getStrings("servers")));
     }
 
-    /** Returns whether {@code alias} exists. Throws {@link MatrixException} if it is not a valid local alias. */
-    boolean isTaken(String alias) {
+    /**
+     * Returns whether {@code alias} exists. Throws {@link MatrixException} if it is not a valid local alias, or a new one could
+     * replace a lost one. A service creates aliases only in its own namespace, and so waits only for the known replicas.
+     */
+    boolean isTaken(Session session, String alias) {
         if (!isLocal(requireAlias(alias))) {
             throw MatrixException.createInvalidParameterError("the alias must end with :" + context.serverName());
+        }
+        if (session.service() == null && aliases.mayReturn(alias)) {
+            throw ClientErrors.createCatchingUpError("aliases", "retry later");
         }
         return aliases.findOrRetry(alias) != null;
     }
@@ -240,7 +246,7 @@ public final class Aliases {
 
     private Response createAlias(Request request, Session session) {
         String alias = request.getPathParameter("alias");
-        if (isTaken(alias)) {
+        if (isTaken(session, alias)) {
             throw new MatrixException(409, "M_UNKNOWN", "alias " + alias + " already exists");
         }
         requireNamespace(session, alias);

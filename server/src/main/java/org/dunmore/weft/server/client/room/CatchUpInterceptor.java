@@ -62,6 +62,8 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     /** The waiting endpoints that take requests without an access token. */
     private static final Set<String> PUBLIC_ENDPOINTS = Set.of("directory", "publicRooms");
 
+    private static final Set<String> ROOM_LIST_ENDPOINTS = Set.of("joined_rooms", "publicRooms");
+
     private final ServerContext context;
     private final RecoveryGate recovery;
     private final ServerLogGate serverLog;
@@ -89,7 +91,8 @@ public final class CatchUpInterceptor implements Router.Interceptor {
         try {
             return awaitRooms(request, handler);
         } catch (MatrixException e) {
-            boolean awaitsPassword = getSegment(request, ENDPOINT_INDEX).equals("login") && !serverLog.awaitsRecoveryKey();
+            boolean awaitsPassword =
+                    getSegment(request, ENDPOINT_INDEX).equals("login") && !serverLog.awaitsRecoveryKey();
             if (!e.getErrorCode().equals(ClientErrors.CATCHING_UP)
                     || (serverLog.areRoomsReady() && !awaitsPassword)
                     || !waitsForAccounts(request)) {
@@ -197,7 +200,7 @@ public final class CatchUpInterceptor implements Router.Interceptor {
                 ? error.getErrorCode()
                 : "";
         if (errorCode.equals(ClientErrors.CATCHING_UP)
-                && getSegment(request, ENDPOINT_INDEX).equals("joined_rooms")) {
+                && ROOM_LIST_ENDPOINTS.contains(getSegment(request, ENDPOINT_INDEX))) {
             return serverLog.hasOutdatedLists();
         }
         boolean forbidden = errorCode.equals("M_FORBIDDEN");

@@ -82,7 +82,7 @@ public final class CreateRoomEndpoint {
         boolean isPublished = RoomDirectory.isPublic(body, false);
         String aliasName = body.getString("room_alias_name", "");
         String alias = aliasName.isEmpty() ? null : "#" + aliasName + ":" + context.serverName();
-        if (alias != null && aliases.isTaken(alias)) {
+        if (alias != null && aliases.isTaken(session, alias)) {
             throw new MatrixException(400, "M_ROOM_IN_USE", "alias " + alias + " already exists");
         }
         if (alias != null) {

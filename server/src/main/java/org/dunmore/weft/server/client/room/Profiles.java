@@ -67,6 +67,9 @@ public final class Profiles {
                 accounts.requireKnownUser(userId);
                 throw MatrixException.createNotFoundError("the user does not exist");
             }
+            if (accounts.hasUser(userId) && !profiles.containsLocal(userId)) {
+                profiles.requireCurrentLists();
+            }
             return getLocalProfile(userId);
         });
     }
@@ -126,9 +129,9 @@ public final class Profiles {
         return Objects.requireNonNullElseGet(profiles.findLocal(userId), JsonFields::createObject);
     }
 
-    /** Stores the {@code profile} of a new account. */
+    /** Stores the {@code profile} of a new account. While rows can return, an empty one is stored too, so that it is not unknown. */
     public void initializeProfile(String userId, ObjectNode profile) {
-        if (!profile.isEmpty()) {
+        if (!profile.isEmpty() || accounts.mayLackUsers()) {
             edits.recordEdits(profile.propertyNames(), userId);
             profiles.put(profile, userId);
         }
@@ -203,7 +206,9 @@ public final class Profiles {
     private void updateMemberEvent(Room room, String userId) {
         ObjectNode profile = getLocalProfile(userId);
 
-        if (RoomAccess.isJoined(room, userId) && isOutdated(room, userId, profile) && !accounts.isHolderInDoubt(userId)) {
+        if (RoomAccess.isJoined(room, userId)
+                && isOutdated(room, userId, profile)
+                && !accounts.isHolderInDoubt(userId)) {
             try {
                 rooms.authorEvent(
                         room,

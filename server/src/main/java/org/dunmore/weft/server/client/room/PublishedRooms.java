@@ -20,6 +20,7 @@ import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.http.FairScheduler;
@@ -80,8 +81,12 @@ final class PublishedRooms {
         return refreshSlice("", executor);
     }
 
-    /** Returns the matching listings, those with the most members first. */
+    /** Returns the matching listings, those with the most members first. Throws a 503 while entries or their rooms can return. */
     List<Listing> selectListings(Predicate<Listing> predicate) {
+        table.requireCurrentLists();
+        if (entriesByRoomId.values().stream().anyMatch(Entry::awaitsRoom)) {
+            throw ClientErrors.createCatchingUpError("rooms", "retry later");
+        }
         return entriesByRoomId.values().stream()
                 .map(Entry::findListing)
                 .filter(Objects::nonNull)
@@ -149,6 +154,11 @@ final class PublishedRooms {
 
         Entry(String roomId) {
             this.roomId = RoomId.parse(roomId);
+        }
+
+        boolean awaitsRoom() {
+            return context.rooms().findRoom(roomId) == null
+                    && context.gateway().getRecovery().mayLackEvents(roomId);
         }
 
         /** Returns null while this server has no member in the room. */

@@ -19,6 +19,7 @@ import org.dunmore.weft.server.client.common.EditedFields;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.server.client.common.NewLogins;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.room.RoomAccess;
@@ -50,6 +51,7 @@ public final class AccountData {
     private final ReplicatedStore store;
     private final ReplicatedTable entries;
     private final EditedFields edits;
+    private final NewLogins newLogins;
 
     /** The stream position of each entry. It is not replicated, because the stream belongs to one disk. */
     private final JsonTable positions;
@@ -70,6 +72,7 @@ public final class AccountData {
         entries = new ReplicatedTable(context, Table.ACCOUNT_DATA);
         positions = new JsonTable(store, Table.ACCOUNT_DATA_POSITIONS);
         edits = new EditedFields(context, Table.ACCOUNT_DATA);
+        newLogins = new NewLogins(context);
         store.addResolver(
                 Table.ACCOUNT_DATA,
                 key -> SettingsMap.findMap(JsonTable.decodeKey(key)[2]) != null,
@@ -275,6 +278,10 @@ public final class AccountData {
         }
         ObjectNode content = JsonFields.parseBody(request).object();
         String scope = parseScope(request);
+        if (newLogins.containsDevice(userId, session.deviceId())) {
+            storeEntry(userId, scope, type, content);
+            return Response.EMPTY_OBJECT;
+        }
         SettingsMap map = SettingsMap.findMap(type);
         ObjectNode before = Objects.requireNonNullElseGet(findContent(userId, scope, type), JsonFields::createObject);
         // A client that writes this disk's settings has removed those that only the lost version has, unless it repeats

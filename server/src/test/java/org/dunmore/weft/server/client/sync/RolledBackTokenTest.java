@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URLEncoder;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ import org.dunmore.weft.server.client.fixture.TwoServerRoom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Sync tokens that were issued after the backup from which the server is restored. */
@@ -61,6 +63,25 @@ class RolledBackTokenTest extends TwoServerRoom {
 
         assertThat(response.at("/rooms/join/" + room + "/timeline/limited").asBoolean(false))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with sliding sync, matrix-js-sdk never discards a timeline",
+            withExceptions = AssertionError.class)
+    void slidingClientAppendsNoOlderEventThatReturnsAfterASplit() {
+        MemoryStore backup = west.copyStore();
+        List<String> texts = bob.sendTexts(room, "later", 20);
+        healServers();
+        SlidingClient client = new SlidingClient(alice, "{'lists':{'all':{'timeline_limit':8}}}");
+        client.catchUp();
+        west.restoreBackup(backup);
+        client.catchUp();
+
+        healServers();
+        client.catchUp();
+
+        assertThat(client.getTexts(room)).isSortedAccordingTo(Comparator.comparingInt(texts::indexOf));
     }
 
     @Test
