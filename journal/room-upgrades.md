@@ -39,8 +39,6 @@ Letting a user's write always win would be simpler, but would lose a concurrent 
 - **A refusal needs no record.** It reads the lowest level and any removal that users ever gave the sender in the new room, so a later promotion revives nothing.
 - **Levels merge by entry in every version.** In the earlier ones, the event that closes the room can displace a concurrent promotion from the resolved document.
 
-What a user does in the new room with a right that is later undone stays. Canceling it needs the second option.
-
 A member once stayed invited for 30 s. A move was recorded as finished with its join, which a concurrent join rule can cancel; a copied invite now repeats the move. That reproduces the symptom, but the one observed run left no trace that proves this cause.
 
 A room whose creators have left can never accept an `m.room.tombstone`, because verdicts are frozen. Lowering the level when the last creator leaves would not help existing rooms, and a default of 100 would let an administrator displace a present creator. So such a room gets another event type.
@@ -63,6 +61,23 @@ The second design took each room's resolved winner, and walked to older values i
 
 Two differences are deliberate. Only within one room can a ban that is later lifted cancel a concurrent invite. And leaving a replacement declines concurrent invites to earlier rooms.
 No copy can record such an invite while its user is joined, so it would otherwise bring back whoever leaves.
+
+## A lost right binds in both directions
+
+The merge filtered only the old room's changes, by the new room's decisions. Testers then found four ways to use a right in one room after it was lost in the other.
+
+| Direction | Options | Choice |
+|---|---|---|
+| Lost in the old room, used in the new one | Write the copy on a fork, so that the room's resolution cancels the use; authorize each change again by the merged registers | The second (`SenderRights`). A fork is irreversible while its original can be canceled, and a server cannot fork behind its own events |
+| Which changes of the old room bind without a copy? | All; those that do not follow the tombstone | The second. Nothing orders a later one against the new room, so a ban would undo all that its target ever did there |
+| Lost in the new room, used in the old one | Ignore that user's withdrawal; repeat the demotion in the old room | The second (`BackwardLevels`), as for bans. With the first, a demotion years later would revive a withdrawn upgrade, and servers that lack the new room would disagree |
+
+With both, the moderator of `UpgradeEquivalenceTest` acts in every room. Only the second was built in each row.
+
+## No automatic upgrade
+
+Rooms of the versions 12 and org.dunmore.weft.1 keep their faults until they are upgraded, so servers were to upgrade them by themselves, once a tester had found no loss, disclosure or regained right in upgrades.
+That has not happened. The last testers found the four regained rights above, and a claimed predecessor with which an outsider closed a foreign room. An automatic upgrade would expose every old room to such bugs, without anybody's decision, so it is not built.
 
 ## Mistakes
 

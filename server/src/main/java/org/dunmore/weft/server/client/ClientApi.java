@@ -153,6 +153,7 @@ public final class ClientApi {
                         aliases,
                         levelEdits,
                         keys.getCitations(),
+                        upgrades,
                         this::getView)
                 .addRoutes();
         notifier.startChecks();

@@ -6,7 +6,6 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The aliases of a server that learns of two successive upgrades at once. */
 @Tag("slow")
@@ -14,9 +13,6 @@ class UpgradeChainAliasTest extends UpgradeFixture {
     private static final String ALIAS_PATH = "/directory/room/#camp:b.test";
 
     @Test
-    @ExpectedToFail(
-            value = "the second move is marked as finished before the first one has moved the alias",
-            withExceptions = AssertionError.class)
     void aliasReachesTheLastRoomIfTheFirstMoveEndsLast() {
         String roomId = federation.createRoom(creator, "{}", moderator, guest);
         moderator.put(ALIAS_PATH, "{'room_id':'%s'}".formatted(roomId)).assertOk();

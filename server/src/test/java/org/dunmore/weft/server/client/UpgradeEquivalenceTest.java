@@ -29,8 +29,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Applies one random history to a room that is upgraded repeatedly and to a control room that never is, and compares their entries.
- * Each server has a creator and a member. The moderator acts only in the first room, because a user's changes in a replacement outlast
- * the loss of a copied right (docs/reference/upgrades.md).
+ * Each server has a creator and a member.
  */
 @Tag("slow")
 class UpgradeEquivalenceTest {
@@ -101,8 +100,12 @@ class UpgradeEquivalenceTest {
     private void applyRandomStep(SplittableRandom random, SplittableRandom sealRandom) {
         int serverIndex = Math.min(random.nextInt(servers.size() + 1), servers.size() - 1);
         User creator = creators.get(serverIndex);
-        String roomId = awaitEquivalence(creator, List.of(members.get(serverIndex)));
-        boolean isModeratorStep = random.nextInt(4) > 0 && creator.equals(creators.getLast()) && roomId.equals(firstId);
+        String roomId = awaitEquivalence(
+                creator,
+                creator.equals(creators.getLast())
+                        ? List.of(members.getLast(), moderator)
+                        : List.of(members.get(serverIndex)));
+        boolean isModeratorStep = random.nextInt(4) > 0 && creator.equals(creators.getLast());
         User sender = isModeratorStep ? moderator : creator;
         User target = targets.get(random.nextInt(isModeratorStep ? members.size() : targets.size()));
         User member = members.get(serverIndex);

@@ -61,6 +61,15 @@ abstract class UpgradeFixture {
         awaitValue(roomId, EventTypes.POWER_LEVELS, "/users/" + user.id, expectedLevel);
     }
 
+    static void setThreshold(User sender, String roomId, String property, int level) {
+        ObjectNode levels = (ObjectNode) RoomUpgradeTest.getState(sender, roomId, EventTypes.POWER_LEVELS);
+        RoomUpgradeTest.putState(
+                sender,
+                roomId,
+                EventTypes.POWER_LEVELS,
+                levels.put(property, level).toString());
+    }
+
     /** Replaces a state event in the creator's name with {@code properties} and {@code mark}, as the copier of release 0.4.0 would. */
     void authorCopy(String roomId, String type, String stateKey, String properties, JsonNode mark) {
         ApiFixture.runOnLoop(() -> {

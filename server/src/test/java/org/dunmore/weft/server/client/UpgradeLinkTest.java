@@ -104,7 +104,7 @@ class UpgradeLinkTest extends UpgradeFixture {
     void canceledBanOfTheReplacementIsUndoneInTheOldRoom() {
         String newId = upgradeAndMove(roomId);
         federation.splitOff(north);
-        setLevel(admin, newId, moderator, 0);
+        setThreshold(admin, newId, "ban", 75);
         moderator.changeMembership(newId, "ban", member.id).assertOk();
         awaitMembership(roomId, member, "ban");
         federation.healSplit();

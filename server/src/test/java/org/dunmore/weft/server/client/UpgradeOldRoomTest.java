@@ -158,7 +158,7 @@ class UpgradeOldRoomTest extends UpgradeFixture {
         creator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
         federation.awaitQuiescence();
         federation.splitOff(east);
-        setLevel(admin, newId, moderator, 0);
+        setThreshold(admin, newId, "ban", 75);
         moderator.changeMembership(newId, "ban", member.id).assertOk();
         federation.awaitQuiescence();
         federation.healSplit();

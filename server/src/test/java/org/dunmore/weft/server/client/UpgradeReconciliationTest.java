@@ -187,6 +187,8 @@ class UpgradeReconciliationTest extends UpgradeFixture {
     void forgedMarkDoesNotAdmitARefusedPromotion() {
         String newId = upgradeRoom(creator, roomId);
         awaitMembership(newId, admin, "join");
+        // Nobody else can repeat the demotion in the old room.
+        creator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
         setLevel(creator, newId, admin, 50);
         federation.exchangeEvents();
         setLevel(admin, roomId, guest, 100);

@@ -5,10 +5,14 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import java.util.List;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A right that is revoked in one room of an upgrade, and used in another. */
 @Tag("slow")
@@ -37,9 +41,6 @@ class UpgradeRevocationTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the old room's levels decide who may end an upgrade",
-            withExceptions = AssertionError.class)
     void userWhoIsDemotedInTheReplacementMovesNobody() {
         String newId = upgradeAndMove(roomId);
         setLevel(creator, newId, admin, 0);
@@ -53,7 +54,6 @@ class UpgradeRevocationTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the copy of the join rule follows the join", withExceptions = AssertionError.class)
     void closingTheOldRoomCancelsAConcurrentJoinOfTheReplacement() {
         User stranger = west.registerUser("stranger");
         putState(creator, roomId, JOIN_RULES, "{'join_rule':'public'}");
@@ -68,7 +68,6 @@ class UpgradeRevocationTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the copy of the ban follows its target's changes", withExceptions = AssertionError.class)
     void banInTheOldRoomCancelsAConcurrentBanByItsTargetInTheReplacement() {
         federation.splitOff(north);
         admin.changeMembership(roomId, "ban", moderator.id).assertOk();
@@ -79,6 +78,148 @@ class UpgradeRevocationTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(readMembership(newId, member)).isEqualTo("join");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"12", DEFAULT_VERSION})
+    void demotionInTheOldRoomCancelsConcurrentChangesAndWhatDependedOnThem(String version) {
+        String oldId = createRoom(version, 100);
+        putState(creator, oldId, JOIN_RULES, "{'join_rule':'public'}");
+        federation.splitOff(north);
+        setLevel(admin, oldId, moderator, 0);
+        String newId = upgradeRoom(creator, oldId);
+        List.of(moderator, member).forEach(user -> awaitMembership(newId, user, "join"));
+        guest.joinRoom(newId).assertOk();
+        putState(creator, newId, "m.room.name", "{'name':'kept'}");
+        federation.exchangeEvents();
+        setLevel(moderator, newId, member, 50);
+        putState(moderator, newId, TOPIC, "{'topic':'canceled'}");
+        federation.exchangeEvents();
+        putState(member, newId, "m.room.name", "{'name':'canceled'}");
+        member.changeMembership(newId, "kick", guest.id).assertOk();
+        federation.healSplit();
+
+        awaitLevel(newId, member, "");
+        awaitValue(newId, TOPIC, "/topic", "original");
+        awaitValue(newId, "m.room.name", "/name", "kept");
+        awaitMembership(newId, guest, "join");
+        federation.awaitAssertions(() -> assertThat(RandomUpgradesTest.listJoinedRooms(moderator).stream()
+                        .flatMap(id -> RoomUpgradeTest.listBodies(moderator, id).stream()))
+                .anyMatch(body -> body.contains("Your change of " + TOPIC + " was canceled")));
+    }
+
+    @Test
+    void changeReturnsIfAThirdSideCancelsTheRevocation() {
+        setLevel(creator, roomId, member, 50);
+        setLevel(creator, roomId, moderator, 75);
+        federation.isolateServers();
+        admin.changeMembership(roomId, "ban", moderator.id).assertOk();
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, member, "join");
+        putState(member, newId, TOPIC, "{'topic':'changed'}");
+        federation.splitOff(north);
+        awaitValue(newId, TOPIC, "/topic", "original");
+        federation.healSplit();
+
+        awaitMembership(newId, member, "join");
+        awaitValue(newId, TOPIC, "/topic", "changed");
+    }
+
+    @Test
+    void thresholdOfTheOldRoomCancelsAConcurrentInviteAndItsJoin() {
+        federation.splitOff(north);
+        setThreshold(admin, roomId, "invite", 75);
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, member, "join");
+        member.changeMembership(newId, "invite", guest.id).assertOk();
+        federation.exchangeEvents();
+        guest.joinRoom(newId).assertOk();
+        federation.healSplit();
+
+        awaitMembership(newId, guest, "leave");
+    }
+
+    @Test
+    void banThatFollowsTheUpgradeCancelsNoEarlierChange() {
+        String newId = upgradeAndMove(roomId);
+        putState(moderator, newId, TOPIC, "{'topic':'kept'}");
+        federation.exchangeEvents();
+        admin.changeMembership(roomId, "ban", moderator.id).assertOk();
+        awaitMembership(newId, moderator, "ban");
+        federation.awaitQuiescence();
+
+        assertThat(readValue(newId, TOPIC, "/topic")).isEqualTo("kept");
+    }
+
+    @Test
+    void upgradeOfTheReplacementWithARevokedRightIsWithdrawn() {
+        setLevel(creator, roomId, moderator, 75);
+        ObjectNode levels = (ObjectNode) RoomUpgradeTest.getState(creator, roomId, "m.room.power_levels");
+        levels.withObjectProperty("events").put(TOMBSTONE, 75).put("m.room.power_levels", 75);
+        putState(creator, roomId, "m.room.power_levels", levels.toString());
+        federation.splitOff(north);
+        setLevel(admin, roomId, moderator, 0);
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, moderator, "join");
+        upgradeRoom(moderator, newId);
+        federation.healSplit();
+
+        awaitLevel(newId, moderator, "0");
+        awaitValue(newId, TOMBSTONE, "/replacement_room", "");
+        federation.awaitAssertions(() -> member.sendText(newId, "reopened").assertOk());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, false", "org.dunmore.weft.3, false", "org.dunmore.weft.3, true"})
+    void revocationInTheReplacementCancelsAConcurrentWithdrawal(String version, boolean isKicked) {
+        String oldId = createRoom(version, 100);
+        String newId = upgradeAndMove(oldId);
+        federation.splitOff(north);
+        if (isKicked) {
+            creator.changeMembership(newId, "kick", admin.id).assertOk();
+        } else {
+            setLevel(creator, newId, admin, 0);
+        }
+        awaitLevel(oldId, admin, "0");
+        putState(admin, oldId, TOMBSTONE, "{}");
+        String rivalId = upgradeRoom(admin, oldId);
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        awaitValue(oldId, TOMBSTONE, "/replacement_room", newId);
+        assertThat(RandomUpgradesTest.listJoinedRooms(member)).doesNotContain(rivalId);
+    }
+
+    @Test
+    void levelInTheOldRoomFollowsTheReplacementUpToItsFormerValue() {
+        String middleId = upgradeAndMove(roomId);
+        String lastId = upgradeAndMove(middleId);
+        setLevel(creator, lastId, moderator, 0);
+        List.of(middleId, roomId).forEach(oldId -> awaitLevel(oldId, moderator, "0"));
+        setLevel(creator, lastId, moderator, 75);
+        List.of(middleId, roomId).forEach(oldId -> awaitLevel(oldId, moderator, "50"));
+        federation.awaitQuiescence();
+
+        awaitLevel(lastId, moderator, "75");
+    }
+
+    @Test
+    void formerCreatorWhoIsDemotedInTheReplacementEndsNoUpgrade() {
+        String oldId =
+                federation.createRoom(creator, "{'creation_content':{'additional_creators':['@admin:c.test']}}", admin);
+        String newId = upgradeRoom(creator, oldId);
+        awaitMembership(newId, admin, "join");
+        setLevel(creator, newId, admin, 0);
+        federation.exchangeEvents();
+
+        String tombstonePath = "/rooms/" + oldId + "/state/" + TOMBSTONE;
+        admin.put(tombstonePath, "{}").assertError(403, "M_FORBIDDEN");
+        String eventId = admin.get(tombstonePath + "?format=event").getString("event_id");
+        admin.put("/rooms/" + oldId + "/redact/" + eventId + "/1", "{}").assertError(403, "M_FORBIDDEN");
+        admin.changeMembership(oldId, "ban", guest.id).assertOk();
+        federation.awaitQuiescence();
+        assertThat(readMembership(newId, guest)).isEmpty();
     }
 
     private String readMembership(String readRoomId, User user) {

@@ -40,7 +40,7 @@ record BackwardBans(Room room, WriteIndex replacement) {
                     ? createCopy(userId, Membership.BAN, ban, current)
                     : null;
         }
-        if (current == null || !isOwnCopy(current)) {
+        if (current == null || !isOwnCopy(new StateWrite(room, current), replacement.room)) {
             return null;
         }
         StateWrite original = new StateWrite(
@@ -59,18 +59,24 @@ record BackwardBans(Room room, WriteIndex replacement) {
                 : null;
     }
 
-    /** Returns whether {@code event} is a copy from this replacement whose basis this server holds. */
-    private boolean isOwnCopy(StateEvent event) {
-        CopyMark mark = CopyMark.findMark(room, event);
+    /** Returns whether {@code write} is a copy from {@code replacement} whose basis this server holds. */
+    static boolean isOwnCopy(StateWrite write, Room replacement) {
+        CopyMark mark = write.findMark();
         return mark != null
                 && mark.isBackward()
-                && mark.isRevisable(roomId -> roomId.equals(replacement.room.getId()) ? replacement.room : null);
+                && mark.isRevisable(roomId -> roomId.equals(replacement.getId()) ? replacement : null);
+    }
+
+    /** Returns the mark of a copy in an old room that replaces {@code current} there. */
+    static CopyMark createMark(StateWrite original, @Nullable StateEvent current, WriteIndex replacement) {
+        CopyMark mark = CopyMark.createMark(original, current).setBackward().protectFromEarlierRelease();
+        replacement.tips.forEach(tip -> mark.addToBasis(replacement.room, tip.getId()));
+        return mark;
     }
 
     private StateCopier.Copy createCopy(
             String userId, Membership membership, StateWrite original, @Nullable StateEvent current) {
-        CopyMark mark = CopyMark.createMark(original, current).setBackward().protectFromEarlierRelease();
-        replacement.tips.forEach(tip -> mark.addToBasis(replacement.room, tip.getId()));
+        CopyMark mark = createMark(original, current, replacement);
         ObjectNode content = JsonFields.createObject()
                 .put("membership", membership.getJsonValue())
                 .set(CopyMark.PROPERTY, mark.json());

@@ -144,6 +144,10 @@ record CopyMark(ObjectNode json) {
                         .anyMatch(id -> event.getId().equals(parseEventId(id)));
     }
 
+    boolean hasInBasis(Room room) {
+        return json.path("basis").has(room.getId().toString());
+    }
+
     boolean isRedacted() {
         return json.has("redacted");
     }
@@ -176,6 +180,17 @@ record CopyMark(ObjectNode json) {
                                     .valueStream()
                                     .allMatch(id -> findPosition(room, parseEventId(id)) >= 0));
         });
+    }
+
+    /**
+     * Returns whether this is a first copy of an event of {@code predecessor}, which holds all that the author held of it. A server that lacks
+     * earlier rooms may revise that. If it errs, the copy is repeated with {@link #PROTECTION_KEY}.
+     */
+    boolean isRevisableFrom(Room predecessor) {
+        JsonNode eventIds = json.path("basis").path(predecessor.getId().toString());
+        return !json.path("basis").has(PROTECTION_KEY)
+                && findPosition(predecessor, findEventId()) >= 0
+                && eventIds.valueStream().allMatch(id -> findPosition(predecessor, parseEventId(id)) >= 0);
     }
 
     private static int findPosition(Room room, @Nullable EventId eventId) {

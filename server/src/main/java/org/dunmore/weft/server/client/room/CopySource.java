@@ -76,10 +76,13 @@ final class CopySource {
                 return false;
             }
         }
+        return exceedsSealedServer(event, decisions.getStateAtCopy(Stream.empty()), senderLevel);
+    }
+
+    /** Returns true for an event that seals no server. */
+    static boolean exceedsSealedServer(StateEvent event, RoomState state, long senderLevel) {
         return !isServerSeal(event)
-                || decisions
-                        .getStateAtCopy(Stream.empty())
-                        .getPowerLevels()
+                || state.getPowerLevels()
                         .exceedsServer(
                                 senderLevel, event.getStateKey().substring(StateChange.SERVER_SEAL_PREFIX.length()));
     }
@@ -151,14 +154,21 @@ final class CopySource {
                 .orElse(Long.MIN_VALUE);
     }
 
-    /** A level that a state of the replacement demands, and the entries that determine it. */
-    private record Requirement(ToLongFunction<RoomState> level, List<LevelDocument.Entry> entries) {
+    /**
+     * A level that a state of the replacement demands, and the entries that determine it.
+     *
+     * @param isThreshold whether {@code level} is that of the first of {@code entries} that has one, and independent of the write's target
+     */
+    record Requirement(ToLongFunction<RoomState> level, List<LevelDocument.Entry> entries, boolean isThreshold) {
         Requirement(String property, ToLongFunction<PowerLevels> level) {
-            this(state -> level.applyAsLong(state.getPowerLevels()), List.of(new LevelDocument.Entry("", property)));
+            this(
+                    state -> level.applyAsLong(state.getPowerLevels()),
+                    List.of(new LevelDocument.Entry("", property)),
+                    true);
         }
     }
 
-    private List<Requirement> listRequirements(StateWrite write) {
+    static List<Requirement> listRequirements(StateWrite write) {
         StateEvent event = write.event();
         String stateKey = event.getStateKey();
         Requirement ban = new Requirement("ban", PowerLevels::getBanLevel);
@@ -179,18 +189,20 @@ final class CopySource {
                 state -> state.getPowerLevels().getRequiredLevel(event.getType(), true),
                 List.of(
                         new LevelDocument.Entry(LevelDocument.EVENTS, event.getType()),
-                        new LevelDocument.Entry("", "state_default")));
+                        new LevelDocument.Entry("", "state_default")),
+                true);
         LevelDocument.Entry entry = write.entry();
         if (entry == null) {
             return event.getType().equals(RetentionPolicies.EVENT_TYPE)
-                            && room.getState(event.getFrontierBefore())
+                            && write.room()
+                                    .getState(event.getFrontierBefore())
                                     .getPowerLevels()
                                     .permitsRedaction(event.getSender())
                     ? List.of(type, new Requirement("redact", PowerLevels::getRedactLevel))
                     : List.of(type);
         }
         Requirement newValue =
-                new Requirement(_ -> Objects.requireNonNullElse(write.level(), Long.MIN_VALUE), List.of());
+                new Requirement(_ -> Objects.requireNonNullElse(write.level(), Long.MIN_VALUE), List.of(), false);
         if (entry.section().equals(LevelDocument.USERS)) {
             return entry.name().equals(event.getSender())
                     ? List.of(type, newValue)
@@ -199,13 +211,14 @@ final class CopySource {
         ToLongFunction<RoomState> oldLevel = state -> Objects.requireNonNullElse(
                 state.getPowerLevels().findEntryLevel(entry.section(), entry.name()),
                 LevelDocument.getDefaultLevel(entry));
-        return List.of(type, newValue, new Requirement(oldLevel, List.of(entry)));
+        return List.of(type, newValue, new Requirement(oldLevel, List.of(entry), false));
     }
 
     private static Requirement createRankRequirement(String userId) {
         return new Requirement(
                 state -> Math.min(state.getPowerLevels().getUserLevel(userId), PowerLevels.INFINITE - 1) + 1,
-                List.of(new LevelDocument.Entry(LevelDocument.USERS, userId), StateWrite.USERS_DEFAULT));
+                List.of(new LevelDocument.Entry(LevelDocument.USERS, userId), StateWrite.USERS_DEFAULT),
+                false);
     }
 
     private static boolean isServerSeal(StateEvent event) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the users' writes of one register in all rooms of an upgrade (docs/reference/upgrades.md). It first drops those that are
- * canceled, or that a later room refuses. Of the remaining ones that no other follows, the <em>heads</em>, the most restrictive wins. An
+ * canceled, that a later room refuses, or whose right an earlier room has revoked. Of the remaining ones that no other follows, the <em>heads</em>, the most restrictive wins. An
  * instance is valid until one of the rooms changes.
  */
 final class EntryMerger {
@@ -24,6 +24,7 @@ final class EntryMerger {
 
     private final UpgradeGraph graph;
     private final Map<List<Room>, CopySource> sourcesByRooms = new HashMap<>();
+    private final SenderRights rights;
 
     /**
      * The value of a register.
@@ -35,13 +36,11 @@ final class EntryMerger {
 
     EntryMerger(UpgradeGraph graph) {
         this.graph = graph;
+        rights = new SenderRights(graph, this);
     }
 
     Result mergeRegister(CopiedRegister register) {
-        List<StateWrite> roomHeads = listRemainingRoomHeads(register);
-        List<StateWrite> heads = roomHeads.stream()
-                .filter(write -> roomHeads.stream().noneMatch(other -> supersedesWrite(register, other, write)))
-                .toList();
+        List<StateWrite> heads = listHeads(register, _ -> true);
         Room target = graph.getTarget().room();
         return new Result(
                 heads.stream().min(createPrecedence(register)).orElse(null),
@@ -51,14 +50,58 @@ final class EntryMerger {
                         .toList());
     }
 
-    /** Returns whether a remaining write of a later room follows {@code write}. */
-    boolean isSuperseded(CopiedRegister register, StateWrite write) {
-        return listRemainingRoomHeads(register).stream().anyMatch(other -> supersedesWrite(register, other, write));
+    /** Returns the winner among the writes that {@code write} follows, and those of earlier rooms that are concurrent with it. */
+    @Nullable
+    StateWrite findWinnerBefore(CopiedRegister register, StateWrite write) {
+        Room room = write.room();
+        int frontier = write.event().getFrontierBefore();
+        Predicate<StateWrite> filter = other -> other.room().equals(room)
+                ? other.isIncludedIn(frontier)
+                : graph.precedesRoom(other.room(), room)
+                        && (isKnown(register, other, room, frontier) || bindsWithoutCopy(other, room));
+        return listHeads(register, filter).stream()
+                .min(createPrecedence(register))
+                .orElse(null);
     }
 
-    private List<StateWrite> listRemainingRoomHeads(CopiedRegister register) {
+    /**
+     * Returns whether {@code write}, or its copy in a room between, does not follow the upgrade towards {@code later}. Any other write can
+     * follow every event of that room, so only its copy binds there. As in one room, a leave cancels nothing.
+     */
+    private boolean bindsWithoutCopy(StateWrite write, Room later) {
+        boolean isOwnLeave = StateWrite.isOwnMembership(write.event()) && !write.admitsUser();
+        return !isOwnLeave
+                && (!graph.getIndex(write.room()).followsUpgrade(write)
+                        || graph.listIndexes().stream()
+                                .filter(index -> graph.precedesRoom(write.room(), index.room)
+                                        && graph.precedesRoom(index.room, later))
+                                .anyMatch(index -> new CopyTarget(graph, index.room)
+                                        .streamCopies(write)
+                                        .anyMatch(copy -> !index.followsUpgrade(copy))));
+    }
+
+    private List<StateWrite> listHeads(CopiedRegister register, Predicate<StateWrite> filter) {
+        List<StateWrite> roomHeads = listRemainingRoomHeads(register, filter);
+        return roomHeads.stream()
+                .filter(write -> roomHeads.stream().noneMatch(other -> supersedesWrite(register, other, write)))
+                .toList();
+    }
+
+    /** Returns whether an earlier room has revoked the right that a user's {@code write} in a replacement needed. */
+    boolean isRevoked(StateWrite write) {
+        return rights.isRevoked(write);
+    }
+
+    /** Returns whether a remaining write of a later room follows {@code write}. */
+    boolean isSuperseded(CopiedRegister register, StateWrite write) {
+        return listRemainingRoomHeads(register, _ -> true).stream()
+                .anyMatch(other -> supersedesWrite(register, other, write));
+    }
+
+    private List<StateWrite> listRemainingRoomHeads(CopiedRegister register, Predicate<StateWrite> filter) {
         return graph.listIndexes().stream()
-                .flatMap(index -> listRoomHeads(index, register, write -> isRemaining(write, 0)).stream())
+                .flatMap(index ->
+                        listRoomHeads(index, register, write -> filter.test(write) && isRemaining(write, 0)).stream())
                 .toList();
     }
 
@@ -86,7 +129,7 @@ final class EntryMerger {
         return heads;
     }
 
-    /** Returns whether no later room refuses the valid {@code write}, or the invite that it accepts. */
+    /** Returns whether no other room refuses or revokes the valid {@code write}, or the invite that it accepts. */
     private boolean isRemaining(StateWrite write, int depth) {
         LevelDocument.Entry entry = write.entry();
         if (entry != null
@@ -97,11 +140,11 @@ final class EntryMerger {
             return false;
         }
         if (write.event().getMembership() != Membership.JOIN) {
-            return isAccepted(write);
+            return isAccepted(write) && !isRevoked(write);
         }
         StateWrite admission = new StateWrite(write.room(), StateWrite.findAdmission(write.event()));
         if (!graph.getIndex(write.room()).isCopy(admission)) {
-            return isAccepted(admission) || isAccepted(write);
+            return (isAccepted(admission) || isAccepted(write)) && !(isRevoked(admission) && isRevoked(write));
         }
         StateWrite origin = graph.findWrite(admission.getOriginId());
         return origin == null

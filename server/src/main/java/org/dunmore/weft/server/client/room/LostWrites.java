@@ -15,7 +15,7 @@ import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.client.levels.LostChanges;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the changes that hold in their own room, and that a replacement refuses or a concurrent change of another room overrides. */
+/** Collects the changes that hold in their own room, and that a replacement refuses or a concurrent change of another room overrides or revokes. */
 final class LostWrites {
     private final UpgradeGraph graph;
     private final Room target;
@@ -37,11 +37,7 @@ final class LostWrites {
             }
             StateWrite write = new StateWrite(index.room, event);
             if (isCandidate(write) && index.concernsSuccessor(write) && isLost(selectRegister(write), write)) {
-                addDescription(
-                        write,
-                        key.type().equals(EventTypes.MEMBER)
-                                ? new LostChanges(target).describeLostMembership(event)
-                                : LostChanges.describeSetting(event));
+                addDescription(write, describeWrite(event));
             }
         }
     }
@@ -63,21 +59,46 @@ final class LostWrites {
                         LostChanges.describeEntry(entry.name(), write.level())));
     }
 
+    /** {@code eventIndex} is that of a state event of the target. */
+    void examineRevokedEvent(int eventIndex, RevokedWrites revocations) {
+        StateWrite event = new StateWrite(target, target.getStateGraph().getEvent(eventIndex));
+        if (!filter.test(event)) {
+            return;
+        }
+        for (StateWrite write : revocations.listRevokedWrites(eventIndex)) {
+            LevelDocument.Entry entry = write.entry();
+            addDescription(
+                    event,
+                    entry == null
+                            ? describeWrite(write.event())
+                            : LostChanges.describeEntry(entry.name(), write.level()));
+        }
+    }
+
+    private @Nullable String describeWrite(StateEvent event) {
+        return event.getType().equals(EventTypes.MEMBER)
+                ? new LostChanges(target).describeLostMembership(event)
+                : LostChanges.describeSetting(event);
+    }
+
     List<LostChangeNotifier.Loss> listLosses(Room room) {
         return descriptionsByWrite.entrySet().stream()
                 .filter(loss -> loss.getKey().room().equals(room))
-                .map(loss -> createLoss(loss.getKey().event(), loss.getValue()))
+                .map(loss -> createLoss(loss.getKey(), loss.getValue()))
                 .toList();
     }
 
-    private static LostChangeNotifier.Loss createLoss(StateEvent event, List<String> descriptions) {
+    private LostChangeNotifier.Loss createLoss(StateWrite write, List<String> descriptions) {
+        StateEvent event = write.event();
         String change = event.getType().equals(EventTypes.POWER_LEVELS)
                 ? LostChanges.describeEntries(descriptions)
                 : descriptions.getFirst();
         return new LostChangeNotifier.Loss(
                 event,
                 "Your " + change
-                        + " does not apply in the room that replaces it: another change forbids or overrides it.");
+                        + (write.room().equals(target)
+                                ? " was canceled: a change in the room that this one replaces removed the right to it."
+                                : " does not apply in the room that replaces it: another change forbids or overrides it."));
     }
 
     private void addDescription(StateWrite write, @Nullable String description) {

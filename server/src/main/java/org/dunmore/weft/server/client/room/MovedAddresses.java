@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -44,18 +45,29 @@ final class MovedAddresses {
         if (move.has(FINISHED)) {
             return;
         }
-        services.aliases()
-                .moveAliases(roomId, successorId, _ -> true)
-                .forEach(alias -> move.withObjectProperty(ALIASES).put(alias, true));
-        if (services.directory().moveEntry(roomId, successorId)) {
+        move.put(FINISHED, true)
+                .put(UpgradeLinks.REPLACEMENT_ROOM, successorId.toString())
+                .put("tombstone", tombstone.event().getId().toString());
+        applyMove(roomId, move, _ -> true, true, new HashSet<>());
+    }
+
+    /** What arrives in a room whose own move is finished follows that move too, so the order of the moves in a chain is irrelevant. */
+    private void applyMove(
+            RoomId roomId, ObjectNode move, Predicate<String> aliasFilter, boolean movesEntry, Set<RoomId> visitedIds) {
+        RoomId successorId = getSuccessorId(move);
+        List<String> aliases = services.aliases().moveAliases(roomId, successorId, aliasFilter);
+        aliases.forEach(alias -> move.withObjectProperty(ALIASES).put(alias, true));
+        boolean isEntryMoved = movesEntry && services.directory().moveEntry(roomId, successorId);
+        if (isEntryMoved) {
             move.put(PUBLISHED, true);
         }
         spaceLinks.addLinks(roomId, successorId);
-        storeMove(
-                roomId,
-                move.put(FINISHED, true)
-                        .put(UpgradeLinks.REPLACEMENT_ROOM, successorId.toString())
-                        .put("tombstone", tombstone.event().getId().toString()));
+        storeMove(roomId, move);
+        if (visitedIds.add(successorId)) {
+            moves.listLocal(successorId.toString()).stream()
+                    .filter(nextMove -> nextMove.has(FINISHED))
+                    .forEach(nextMove -> applyMove(successorId, nextMove, aliases::contains, isEntryMoved, visitedIds));
+        }
     }
 
     boolean hasMoves(Room room) {

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -36,7 +38,20 @@ public record PendingMoves(KeyValueStore store) {
         return mark != null && !mark.isPendingInvite();
     }
 
-    private @Nullable CopyMark findInviteMark(Room successor, String userId) {
+    /** Returns whether the user has a copied join, and the user's own last member event in {@code successor} is a join. */
+    boolean isReadmitted(Room successor, String userId) {
+        return hasCopiedJoin(successor, userId)
+                && Stream.iterate(
+                                successor.getCurrentState().get(EventTypes.MEMBER, userId),
+                                Objects::nonNull,
+                                StateEvent::getReplacedEvent)
+                        .filter(StateWrite::isOwnMembership)
+                        .limit(1)
+                        .anyMatch(event -> event.getMembership() == Membership.JOIN);
+    }
+
+    @Nullable
+    CopyMark findInviteMark(Room successor, String userId) {
         StateEvent member = successor.getCurrentState().get(EventTypes.MEMBER, userId);
         return member != null && member.getMembership() == Membership.INVITE && !Declines.isDeclined(store, member)
                 ? CopyMark.findMark(successor, member)

@@ -6,11 +6,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Declines;
@@ -64,21 +66,42 @@ final class RoomMigration {
 
     /** Returns the local members of the old room that have yet to be moved, or whose move a merge or an undone copy has reduced to an invite. */
     private List<String> listWaitingMembers() {
-        return room
-                .getCurrentState()
-                .listEvents(event -> event.getType().equals(EventTypes.MEMBER)
-                        && Identifiers.isUserOfServer(event.getStateKey(), context.serverName()))
-                .stream()
+        Room successor = context.rooms().findRoom(successorId);
+        return Stream.concat(
+                        room
+                                .getCurrentState()
+                                .listEvents(event -> event.getType().equals(EventTypes.MEMBER))
+                                .stream(),
+                        successor == null
+                                ? Stream.empty()
+                                : successor.getCurrentState().selectEvents(StateCategory.INVITE).stream())
                 .map(StateEvent::getStateKey)
+                .filter(userId -> Identifiers.isUserOfServer(userId, context.serverName()))
+                .distinct()
                 .filter(userId -> isMember(userId) && (!isFinished(userId) || hasCopiedInvite(userId)))
                 .toList();
     }
 
-    /** Includes a moved user whose removal from the old room the replacement has undone. */
+    /** Includes a user whose removal from either room the replacement has undone. */
     private boolean isMember(String userId) {
         StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
         return RoomAccess.isJoined(room, userId)
-                || (member != null && member.isPowerEvent() && isFinished(userId) && hasCopiedInvite(userId));
+                || (member != null
+                        && member.isPowerEvent()
+                        && hasCopiedInvite(userId)
+                        && (isFinished(userId) || isInvitedDespite(member)))
+                || isReadmitted(userId);
+    }
+
+    private boolean isInvitedDespite(StateEvent removal) {
+        Room successor = context.rooms().findRoom(successorId);
+        CopyMark mark = successor == null ? null : pendingMoves.findInviteMark(successor, removal.getStateKey());
+        return mark != null && mark.coversWrite(new StateWrite(room, removal));
+    }
+
+    private boolean isReadmitted(String userId) {
+        Room successor = context.rooms().findRoom(successorId);
+        return successor != null && pendingMoves.isReadmitted(successor, userId);
     }
 
     private boolean hasCopiedInvite(String userId) {
@@ -113,11 +136,7 @@ final class RoomMigration {
 
     private CompletableFuture<Void> moveMember(String userId) {
         Room held = context.rooms().findRoom(successorId);
-        if (held != null
-                && (!links.isReplacement(room, held)
-                        || (held.getServers().isJoined(context.serverName())
-                                && !isAdmitted(held, userId)
-                                && !hasLeft(held, userId)))) {
+        if (held != null && !mayJoin(held, userId)) {
             return CompletableFuture.completedFuture(null);
         }
         return services.memberships()
@@ -125,13 +144,49 @@ final class RoomMigration {
                 .thenAccept(successor -> {
                     if (hasLeft(successor, userId) || hasLeftConcurrentUpgrade(userId)) {
                         markFinished(userId);
-                    } else if (links.isReplacement(room, successor)
-                            && isMember(userId)
-                            && isAdmitted(successor, userId)) {
+                    } else if (isDestination(successor, userId) && isMember(userId) && isAdmitted(successor, userId)) {
                         ClientErrors.requireStorage(context);
                         joinSuccessor(successor, userId);
                     }
                 });
+    }
+
+    /** The state of a room that this server is not in can lack the user's invite. */
+    private boolean mayJoin(Room held, String userId) {
+        return held.getServers().isJoined(context.serverName())
+                ? isDestination(held, userId) && (isAdmitted(held, userId) || hasLeft(held, userId))
+                : isDestination(held, userId)
+                        || services.memberships()
+                                .findRemoteInvite(userId, successorId)
+                                .isPresent();
+    }
+
+    /** A server that lacks the room which two concurrent upgrades replace relies on the remaining room's invites. */
+    private boolean isDestination(Room successor, String userId) {
+        return links.isReplacement(room, successor)
+                || streamInvitesFromRoom(successor, userId).findAny().isPresent();
+    }
+
+    /** Returns the copied invites of {@code userId} whose authors took this migration's room for a source of {@code successor}. */
+    private Stream<StateWrite> streamInvitesFromRoom(Room successor, String userId) {
+        return successor.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).stream()
+                .filter(event -> event.getMembership() == Membership.INVITE)
+                .map(event -> new StateWrite(successor, event))
+                .filter(invite -> {
+                    CopyMark mark = invite.findMark();
+                    return mark != null && !mark.isBackward() && mark.hasInBasis(room);
+                });
+    }
+
+    /** Any member can write an invite, so the addresses follow only that of an administrator. */
+    private boolean admitsAddresses() {
+        Room successor = context.rooms().findRoom(successorId);
+        return successor != null
+                && successor.getServers().isJoined(context.serverName())
+                && (links.isReplacement(room, successor)
+                        || services.listLocalMembers(room).stream()
+                                .flatMap(userId -> streamInvitesFromRoom(successor, userId))
+                                .anyMatch(invite -> invite.getSenderLevel() >= RoomPlan.ADMINISTRATOR_LEVEL));
     }
 
     /** The record of a finished move does not outlast a data loss, but the user's events in the replacement do. */
@@ -200,9 +255,7 @@ final class RoomMigration {
     /** Moves this server's aliases and its directory entry, once it is in the replacement. */
     void moveAddresses(MovedAddresses addresses) {
         UpgradeLinks.Tombstone link = new UpgradeLinks.Tombstone(tombstone, successorId);
-        if (!mayLackRows()
-                && findSuccessor() != null
-                && links.listTombstones(room).contains(link)) {
+        if (!mayLackRows() && admitsAddresses() && links.listTombstones(room).contains(link)) {
             addresses.moveAddresses(room.getId(), link);
         }
     }
@@ -256,7 +309,10 @@ final class RoomMigration {
                 || !isAdministrator(lastRoom, successors.getFirst().getEvent(0).getSender())) {
             return CompletableFuture.completedFuture(null);
         }
-        return redirectRoom(lastRoom.getId(), null, remainingId)
+        // Only the predecessor's own tombstones make two upgrades concurrent.
+        return (UpgradeLinks.isPredecessor(room, successor)
+                        ? redirectRoom(lastRoom.getId(), null, remainingId)
+                        : CompletableFuture.<Void>completedFuture(null))
                 .thenCompose(_ -> redirectRoom(room.getId(), successorId, remainingId));
     }
 

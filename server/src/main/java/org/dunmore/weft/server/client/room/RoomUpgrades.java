@@ -18,6 +18,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Declines;
@@ -384,6 +385,33 @@ public final class RoomUpgrades {
 
     private static @Nullable RoomVersion parseOptionalVersion(@Nullable String identifier) {
         return identifier == null ? null : RoomPlan.parseVersion("new_version", identifier);
+    }
+
+    /**
+     * Fails if {@code userId} could end the upgrade of {@code room}, and has lost that right in the last replacement. No copy can demote a
+     * creator or an equal of the upgrader in the old room. A user who outranks the upgrader there keeps the right.
+     */
+    void requireRightInReplacement(Room room, String userId) {
+        UpgradeLinks.Tombstone tombstone = links.findTombstone(room);
+        Room lastRoom = links.findLastUpgrade(room);
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
+        if (tombstone == null
+                || lastRoom.equals(room)
+                || !UpgradeLinks.mayUpgrade(room, userId)
+                || levels.getUserLevel(userId)
+                        > levels.getUserLevel(tombstone.event().getSender())) {
+            return;
+        }
+        RoomState state = lastRoom.getCurrentState();
+        StateEvent member = state.get(EventTypes.MEMBER, userId);
+        boolean isRemoved = member != null
+                && (member.getMembership() == Membership.BAN || new StateWrite(lastRoom, member).isKick());
+        if (isRemoved
+                || state.getPowerLevels().getUserLevel(userId)
+                        < Math.min(levels.getUserLevel(userId), RoomPlan.ADMINISTRATOR_LEVEL)) {
+            throw MatrixException.createForbiddenError("the user is removed or demoted in the replacement "
+                    + lastRoom.getId() + ", and cannot change the tombstone of " + room.getId());
+        }
     }
 
     private static void requireUpgradeRight(Room room, String userId) {

@@ -48,6 +48,7 @@ public final class SendEndpoints {
     private final Aliases aliases;
     private final LevelEdits levelEdits;
     private final KeyCitations keyCitations;
+    private final RoomUpgrades upgrades;
     private final Function<Room, RoomView> views;
 
     public SendEndpoints(
@@ -58,6 +59,7 @@ public final class SendEndpoints {
             Aliases aliases,
             LevelEdits levelEdits,
             KeyCitations keyCitations,
+            RoomUpgrades upgrades,
             Function<Room, RoomView> views) {
         this.routes = routes;
         this.rooms = rooms;
@@ -66,6 +68,7 @@ public final class SendEndpoints {
         this.aliases = aliases;
         this.levelEdits = levelEdits;
         this.keyCitations = keyCitations;
+        this.upgrades = upgrades;
         this.views = views;
     }
 
@@ -152,6 +155,9 @@ public final class SendEndpoints {
             var _ = RoomAccess.getVisibleEvent(views.apply(room), userId, targetId);
             throw MatrixException.createForbiddenError("the sender's power level is below the redact level");
         }
+        if (target.isState() && UpgradeLinks.TOMBSTONE_TYPES.contains(target.getType())) {
+            upgrades.requireRightInReplacement(room, userId);
+        }
     }
 
     private CompletableFuture<Response> sendState(Request request, Session session) {
@@ -196,6 +202,8 @@ public final class SendEndpoints {
                         aliases.validateCanonicalAlias(room, content);
                     } else if (type.equals(EventTypes.JOIN_RULES)) {
                         requireImplementedJoinRule(content.object());
+                    } else if (UpgradeLinks.TOMBSTONE_TYPES.contains(type)) {
+                        upgrades.requireRightInReplacement(room, sender);
                     } else if (isOwnJoin) {
                         memberships.encryptionPolicy.checkJoin(room, sender);
                     }

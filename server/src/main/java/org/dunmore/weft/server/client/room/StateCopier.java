@@ -105,7 +105,8 @@ final class StateCopier {
     }
 
     private KeyChange findSettingChange(WriteIndex.Key key, @Nullable StateWrite current) {
-        EntryMerger.Result result = new EntryMerger(graph).mergeRegister(CopiedRegister.createForKey(key));
+        EntryMerger merger = new EntryMerger(graph);
+        EntryMerger.Result result = merger.mergeRegister(CopiedRegister.createForKey(key));
         StateWrite winner = result.winner();
         if (key.type().equals(EventTypes.ENCRYPTION) && !hasAlgorithm(winner)) {
             // Clients never leave encryption, and cannot send without an algorithm.
@@ -130,7 +131,7 @@ final class StateCopier {
         // The replacement's own resolution decides between the writes of its users.
         boolean isNeeded = current == null
                 || !restrictions.isEmpty()
-                || ((!original.room().equals(target) || targetIndex.isCopy(current))
+                || ((!original.room().equals(target) || targetIndex.isCopy(current) || merger.isRevoked(current))
                         && isOutdated(current, original, content));
         if (isNeeded && current != null && original.isBanOrSeal() && isManualSeal(current)) {
             return new KeyChange(createSealReceipt(key, current, original, restrictions), null, Set.of());

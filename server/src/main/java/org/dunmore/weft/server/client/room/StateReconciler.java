@@ -8,8 +8,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -23,6 +25,7 @@ import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.http.MatrixException;
@@ -43,6 +46,7 @@ final class StateReconciler {
     private final UpgradeLinks links;
     private final Set<EventId> refusedIds = new HashSet<>();
     private @Nullable UpgradeGraph cachedGraph;
+    private @Nullable RevokedWrites cachedRevocations;
 
     /** Whether the last run has omitted a file whose citation is not verified yet. */
     private boolean awaitsFiles;
@@ -74,10 +78,11 @@ final class StateReconciler {
         Run run = new Run(target, upgraderIds);
         awaitsFiles = false;
         return run.updateIndexes()
-                .thenCompose(_ -> run.reconcileKeys(run.copier.listChangedKeys()))
-                .thenCompose(_ -> run.reconcileLevels())
+                .thenCompose(_ -> run.reconcileRegisters())
+                .thenCompose(_ -> run.reconcileRevocations())
                 .thenCompose(_ -> run.reconcileRedactions())
                 .thenCompose(_ -> run.reconcileBackwardBans(room, upgraderId))
+                .thenCompose(_ -> run.reconcileBackwardLevels(room, upgraderId))
                 .thenCompose(_ -> run.reportLostWrites());
     }
 
@@ -85,6 +90,7 @@ final class StateReconciler {
         List<UpgradeGraph.Node> nodes = UpgradeGraph.listNodes(links, target);
         if (cachedGraph == null || !cachedGraph.nodes.equals(nodes)) {
             cachedGraph = new UpgradeGraph(links, nodes);
+            cachedRevocations = new RevokedWrites(cachedGraph);
             checkedCopyCount = 0;
         }
         return cachedGraph;
@@ -95,6 +101,7 @@ final class StateReconciler {
         private final List<String> upgraderIds;
         private final UpgradeGraph graph;
         private final StateCopier copier;
+        private final RevokedWrites revocations;
         private final Map<Room, List<String>> highestMemberIdsByRoom = new HashMap<>();
 
         Run(Room target, List<String> upgraderIds) {
@@ -102,6 +109,7 @@ final class StateReconciler {
             this.upgraderIds = upgraderIds;
             graph = getGraph(target);
             copier = new StateCopier(context, links, graph);
+            revocations = Objects.requireNonNull(cachedRevocations);
         }
 
         CompletableFuture<Void> updateIndexes() {
@@ -115,6 +123,38 @@ final class StateReconciler {
                                 index.readEvents(count);
                                 return CompletableFuture.completedFuture(null);
                             }));
+        }
+
+        CompletableFuture<Void> reconcileRegisters() {
+            return reconcileKeys(copier.listChangedKeys()).thenCompose(_ -> reconcileLevels());
+        }
+
+        /** Follows the copies, so that the search delays no ban. */
+        CompletableFuture<Void> reconcileRevocations() {
+            AtomicBoolean hasRevokedWrites = new AtomicBoolean();
+            return runSteps(target, revocations.listUncheckedIndexes(), eventIndex -> {
+                        if (revocations.checkEvent(eventIndex)) {
+                            hasRevokedWrites.set(true);
+                        }
+                    })
+                    .thenCompose(_ ->
+                            hasRevokedWrites.get() ? reconcileRegisters() : CompletableFuture.completedFuture(null))
+                    .thenCompose(_ -> runSteps(target, List.of(target), _ -> withdrawRevokedUpgrade()));
+        }
+
+        /** Otherwise a user whose right was revoked would stay the creator of the next room. The closing levels are revoked too. */
+        private void withdrawRevokedUpgrade() {
+            UpgradeLinks.Tombstone current = links.findTombstone(target);
+            List<UpgradeLinks.Tombstone> tombstones = links.listTombstones(target);
+            EntryMerger merger = new EntryMerger(graph);
+            if (current != null
+                    && !tombstones.isEmpty()
+                    && tombstones.stream()
+                            .allMatch(tombstone -> merger.isRevoked(new StateWrite(target, tombstone.event())))) {
+                services.findLocalUpgrader(target)
+                        .ifPresent(userId -> services.authorIfPermitted(
+                                target, userId, current.event().getType(), "", JsonFields.createObject()));
+            }
         }
 
         CompletableFuture<Void> reconcileKeys(Iterable<WriteIndex.Key> keys) {
@@ -193,10 +233,6 @@ final class StateReconciler {
                     || target.getCurrentState().getPowerLevels().permitsRedaction(userId);
         }
 
-        /**
-         * Only the target's own upgrader lends it the authority for a ban: another user's would raise the rights of a rival upgrader. Any
-         * server may undo one.
-         */
         CompletableFuture<Void> reconcileBackwardBans(Room room, String upgraderId) {
             if (!room.getServers().isJoined(context.serverName())) {
                 return CompletableFuture.completedFuture(null);
@@ -204,16 +240,33 @@ final class StateReconciler {
             BackwardBans bans = new BackwardBans(room, graph.getIndex(target));
             return runSteps(room, bans.listUserIds(), userId -> {
                 for (int count = 0; count < MAX_COPIES_PER_KEY; count++) {
-                    StateCopier.Copy copy = bans.createCopy(userId);
-                    if (copy == null
-                            || Stream.concat(
-                                            Stream.of(copy.senderId(), upgraderId),
-                                            copy.isReversal() ? listHighestMember(room).stream() : Stream.empty())
-                                    .noneMatch(authorId -> authorId != null && tryAuthor(room, copy, authorId))) {
+                    if (!authorBackwardCopy(room, bans.createCopy(userId), upgraderId)) {
                         return;
                     }
                 }
             });
+        }
+
+        CompletableFuture<Void> reconcileBackwardLevels(Room room, String upgraderId) {
+            if (!room.getServers().isJoined(context.serverName()) || graph.findRoom(room.getId()) == null) {
+                return CompletableFuture.completedFuture(null);
+            }
+            BackwardLevels levels = new BackwardLevels(room, graph);
+            return runSteps(room, levels.listUserIds(), userId -> {
+                var _ = authorBackwardCopy(room, levels.createCopy(userId), upgraderId);
+            });
+        }
+
+        /**
+         * Only the target's own upgrader lends it the authority for a restriction: another user's would raise the rights of a rival upgrader.
+         * Any server may undo one.
+         */
+        private boolean authorBackwardCopy(Room room, StateCopier.@Nullable Copy copy, String upgraderId) {
+            return copy != null
+                    && Stream.concat(
+                                    Stream.of(copy.senderId(), upgraderId),
+                                    copy.isReversal() ? listHighestMember(room).stream() : Stream.empty())
+                            .anyMatch(authorId -> authorId != null && tryAuthor(room, copy, authorId));
         }
 
         /** Only the last room of an upgrade decides whether a change is lost. The server log has the records of earlier notices. */
@@ -228,6 +281,10 @@ final class StateReconciler {
                             && services.notifier().isUnreported(write.room(), write.event()));
             return runSteps(target, copier.listChangedKeys(), writes::examineKey)
                     .thenCompose(_ -> runSteps(target, copier.listChangedEntries(), writes::examineEntry))
+                    .thenCompose(_ -> runSteps(
+                            target,
+                            revocations.listRevokedIndexes(),
+                            eventIndex -> writes.examineRevokedEvent(eventIndex, revocations)))
                     .thenCompose(_ -> SlicedLoop.runSteps(
                             context,
                             graph.nodes,

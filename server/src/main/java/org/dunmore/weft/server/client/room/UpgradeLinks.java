@@ -177,9 +177,10 @@ final class UpgradeLinks {
                         .anyMatch(event -> !new WriteValidity(views.apply(predecessor)).isValid(event));
     }
 
-    /** Returns those of the newest tombstones of {@code room} that name {@code successorId}, whether or not they are in force. */
+    /** Returns those of the newest tombstones of {@code room} that name {@code successorId} and whose senders could upgrade, whether or not they are in force. */
     Stream<StateEvent> streamTombstoneEvents(Room room, @Nullable RoomId successorId) {
-        return streamNewestTombstones(room).filter(event -> Objects.equals(readSuccessorId(room, event), successorId));
+        return streamNewestTombstones(room)
+                .filter(event -> wasEntitled(room, event) && Objects.equals(readSuccessorId(room, event), successorId));
     }
 
     private static Stream<StateEvent> streamNewestTombstones(Room room) {
@@ -384,11 +385,14 @@ final class UpgradeLinks {
         return roomIds;
     }
 
-    /** Returns whether {@code successor} was created to replace {@code room} or, by a concurrent upgrade, one of its predecessors. */
+    /**
+     * Returns whether {@code successor} was created to replace {@code room} or, by a concurrent upgrade, one of its predecessors. Any room
+     * can claim a predecessor, so only those count whose tombstones lead to {@code room}.
+     */
     boolean isReplacement(Room room, Room successor) {
         return isPredecessor(room, successor)
-                || (!room.getId().equals(successor.getId())
-                        && listPredecessorIds(room).contains(findPredecessorId(successor)));
+                || (!room.equals(successor)
+                        && !listReplacedRooms(room, successor).isEmpty());
     }
 
     /**
@@ -410,7 +414,10 @@ final class UpgradeLinks {
         List<Room> chain = new ArrayList<>(List.of(room));
         for (RoomId predecessorId : listPredecessorIds(room)) {
             Room predecessor = rooms.findRoom(predecessorId);
-            if (predecessor == null || !listSuccessors(predecessor).contains(chain.getLast())) {
+            RoomId roomId = chain.getLast().getId();
+            if (predecessor == null
+                    || listTombstones(predecessor).stream()
+                            .noneMatch(tombstone -> tombstone.successorId.equals(roomId))) {
                 break;
             }
             chain.add(predecessor);

@@ -67,6 +67,9 @@ final class WriteIndex {
 
     private int eventCount;
 
+    /** How many of the events read can have changed the rights of the target's users: late writes of a source, and copies in the target. */
+    private int changeCount;
+
     record Key(String type, String stateKey) {
         Key(StateEvent event) {
             this(event.getType(), event.getStateKey());
@@ -92,6 +95,18 @@ final class WriteIndex {
 
     int getUnreadCount() {
         return room.getStateGraph().getCommittedEventCount() - eventCount;
+    }
+
+    int getEventCount() {
+        return eventCount;
+    }
+
+    int getChangeCount() {
+        return changeCount;
+    }
+
+    boolean followsUpgrade(StateWrite write) {
+        return links.followsUpgrade(room, write.event());
     }
 
     void readEvents(int maxCount) {
@@ -125,6 +140,9 @@ final class WriteIndex {
         postUpgradeEvents.set(
                 event.getIndex(),
                 mark == null && !write.isIncludedIn(node.getSnapshotFrontier()) && links.followsUpgrade(room, event));
+        if (concernsSuccessor(write)) {
+            changeCount++;
+        }
         if (isCopiedByKey(event) && concernsSuccessor(write)) {
             lateKeys.add(new Key(event));
         }
@@ -142,6 +160,7 @@ final class WriteIndex {
 
     private void addTargetCopy(StateWrite copy, CopyMark mark) {
         StateEvent event = copy.event();
+        changeCount++;
         lateEntries.addAll(listChangedEntries(event));
         if (!isCopiedByKey(event)) {
             return;
@@ -158,6 +177,18 @@ final class WriteIndex {
                         .equals(Contents.redactContent(copy.getBody()))) {
             redactableCopies.add(event);
         }
+    }
+
+    /** Returns the users' valid writes in the event with the index {@code eventIndex}, without the joins that accept an invite. */
+    List<StateWrite> listWrites(int eventIndex) {
+        StateEvent event = room.getStateGraph().getEvent(eventIndex);
+        StateWrite write = new StateWrite(room, event);
+        if (isCopy(write) || !StateWrite.findAdmission(event).equals(event)) {
+            return List.of();
+        }
+        return isCopiedByKey(event)
+                ? Stream.of(write).filter(this::isValid).toList()
+                : listChangedEntries(event).stream().map(write::selectEntry).toList();
     }
 
     private List<LevelDocument.Entry> listChangedEntries(StateEvent event) {
@@ -293,7 +324,8 @@ final class WriteIndex {
      */
     boolean isCopy(StateWrite write) {
         StateEvent event = write.event();
-        if (node.predecessor() == null || StateWrite.isOwnMembership(event)) {
+        Room predecessor = node.predecessor();
+        if (predecessor == null || StateWrite.isOwnMembership(event)) {
             return false;
         }
         if (links.isRedacted(room, event)) {
@@ -301,7 +333,9 @@ final class WriteIndex {
         }
         if (markedEvents.get(event.getIndex()) && !revisableEvents.get(event.getIndex())) {
             CopyMark mark = write.findMark();
-            revisableEvents.set(event.getIndex(), mark != null && mark.isRevisable(roomFinder));
+            revisableEvents.set(
+                    event.getIndex(),
+                    mark != null && (mark.isRevisable(roomFinder) || mark.isRevisableFrom(predecessor)));
         }
         return revisableEvents.get(event.getIndex());
     }

@@ -1,0 +1,139 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authorizes a write in a replacement again, by the registers of all rooms up to that one. Its own room has only read copies, which can
+ * arrive after the write, or be undone. {@link CopySource} is the opposite direction. An instance is valid until one of the rooms changes.
+ */
+final class SenderRights {
+    /** The longest chain of grants that is followed. */
+    private static final int MAX_GRANT_DEPTH = 32;
+
+    /** A copy after this many of its key stays, so that two servers with different events of an old room cannot alternate without end. */
+    private static final int MAX_REVOKED_COPIES = 32;
+
+    private final UpgradeGraph graph;
+    private final EntryMerger merger;
+    private final Map<StateWrite, Boolean> verdicts = new HashMap<>();
+    private int grantDepth;
+
+    SenderRights(UpgradeGraph graph, EntryMerger merger) {
+        this.graph = graph;
+        this.merger = merger;
+    }
+
+    /** Returns whether the sender of {@code write} lacked the right to it. A join is checked as if it had no invite. */
+    boolean isRevoked(StateWrite write) {
+        if (graph.getNode(write.room()).predecessor() == null || grantDepth >= MAX_GRANT_DEPTH) {
+            return false;
+        }
+        // The provisional verdict ends a cycle, which forged marks can form.
+        Boolean verdict = verdicts.putIfAbsent(write, false);
+        if (verdict == null) {
+            grantDepth++;
+            verdict = lacksRight(write) && !isRepeatedCopy(write);
+            grantDepth--;
+            verdicts.put(write, verdict);
+        }
+        return verdict;
+    }
+
+    private boolean isRepeatedCopy(StateWrite write) {
+        WriteIndex index = graph.getIndex(write.room());
+        return index.isMarked(write)
+                && index.streamMarkedEvents(new WriteIndex.Key(write.event()))
+                        .filter(copy -> copy.isIncludedIn(write.event().getFrontierBefore()))
+                        .skip(MAX_REVOKED_COPIES)
+                        .findAny()
+                        .isPresent();
+    }
+
+    private boolean lacksRight(StateWrite write) {
+        StateEvent event = write.event();
+        RoomState before = write.room().getState(event.getFrontierBefore());
+        if (before.getPowerLevels().isCreator(event.getSender())) {
+            return false;
+        }
+        if (StateWrite.isOwnMembership(event)) {
+            return event.getMembership() == Membership.JOIN && isClosed(write) && !isPresent(write);
+        }
+        StateEvent join = before.get(EventTypes.MEMBER, event.getSender());
+        // The room's own resolution has decided what a join that it has canceled means for the write.
+        return (join != null
+                        && graph.getIndex(write.room()).isValid(new StateWrite(write.room(), join))
+                        && !isPresent(write))
+                || lacksLevel(write, before);
+    }
+
+    private boolean isPresent(StateWrite write) {
+        WriteIndex.Key key = new WriteIndex.Key(EventTypes.MEMBER, write.event().getSender());
+        StateWrite presence =
+                merger.findWinnerBefore(new CopiedRegister(CopiedRegister.Kind.PRESENCE, key, null), write);
+        return presence != null && presence.admitsUser();
+    }
+
+    /** As in one room, a closing does not cancel the join of a user with the level of its sender. */
+    private boolean isClosed(StateWrite join) {
+        CopiedRegister register = CopiedRegister.createForKey(new WriteIndex.Key(EventTypes.JOIN_RULES, ""));
+        StateWrite rule = merger.findWinnerBefore(register, join);
+        return rule == null || (register.isRestriction(rule) && join.getSenderLevel() < rule.getSenderLevel());
+    }
+
+    private boolean lacksLevel(StateWrite write, RoomState before) {
+        LevelDocument.Entry senderEntry =
+                new LevelDocument.Entry(LevelDocument.USERS, write.event().getSender());
+        long usedLevel = write.getSenderLevel();
+        long senderLevel = Math.min(usedLevel, readLevel(List.of(senderEntry, StateWrite.USERS_DEFAULT), write));
+        if (senderLevel < usedLevel && !CopySource.exceedsSealedServer(write.event(), before, senderLevel)) {
+            return true;
+        }
+        return CopySource.listRequirements(write).stream().anyMatch(requirement -> {
+            long usedRequirement = requirement.level().applyAsLong(before);
+            long required = requirement.isThreshold() ? readLevel(requirement.entries(), write) : usedRequirement;
+            // Whatever the room's own rules have accepted with the same levels stays.
+            return senderLevel < required && (senderLevel < usedLevel || required > usedRequirement);
+        });
+    }
+
+    /** Returns the level of the first of {@code entries} that has one before {@code write}, or else the default of the last. */
+    private long readLevel(List<LevelDocument.Entry> entries, StateWrite write) {
+        return entries.stream()
+                .map(entry -> findLevel(entry, write))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(() -> LevelDocument.getDefaultLevel(entries.getLast()));
+    }
+
+    private @Nullable Long findLevel(LevelDocument.Entry entry, StateWrite write) {
+        CopiedRegister register = CopiedRegister.createForEntry(entry);
+        int frontier = write.event().getFrontierBefore();
+        StateWrite winner = merger.findWinnerBefore(register, write);
+        // The room's own resolution decides between the writes of its users, and no write gives a former creator's
+        // level.
+        boolean isResolvedByRoom = winner == null
+                ? entry.section().equals(LevelDocument.USERS) && isCreator(entry.name())
+                : winner.room().equals(write.room())
+                        && EntryMerger.listRoomHeads(
+                                        graph.getIndex(write.room()), register, other -> other.isIncludedIn(frontier))
+                                .contains(winner);
+        if (isResolvedByRoom) {
+            return write.room().getState(frontier).getPowerLevels().findEntryLevel(entry.section(), entry.name());
+        }
+        return winner == null ? null : winner.level();
+    }
+
+    private boolean isCreator(String userId) {
+        return graph.nodes.stream()
+                .anyMatch(node -> node.room().getCurrentState().getPowerLevels().isCreator(userId));
+    }
+}
