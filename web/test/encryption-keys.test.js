@@ -1,8 +1,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertCiphertext, createChat, readEvents, waitForDevices, waitForEvent } from "./encrypted-chats.js";
+import {
+  assertCiphertext,
+  createChat,
+  logInOnLan,
+  readEvents,
+  waitForDevices,
+  waitForEvent,
+} from "./encrypted-chats.js";
 import { clickButton, PASSWORD, saveScreenshot, submitLogin, waitUntil } from "./fixture.js";
-import { findMessage, pages, readTexts, selectRoom, sendText } from "./pages.js";
+import { findMessage, getUserName, pages, readTexts, selectRoom, sendText } from "./pages.js";
 
 const PASSPHRASE = "twelve or more letters";
 
@@ -39,6 +46,27 @@ test("three tabs send and receive at once, and never use a message key twice", a
     ({ content }) => `${content.session_id} ${Buffer.from(content.ciphertext, "base64")[2]}`,
   );
   assert.equal(new Set(keyIds).size, messageCount);
+});
+
+test("a member whom a key query omits gets the room key on a device that is new to the page", async () => {
+  const { users, userPages } = await createChat();
+  const [page] = userPages;
+  await sendText(page, "secret first");
+  await waitForEvent(page, "secret first");
+  const url = page.url();
+  await page.goto("about:blank");
+  const newPage = await logInOnLan(users[1]);
+  await waitForDevices(users, users[1], 2);
+  // Like a server at its size limit, this answers only for the sender if a query names both members.
+  await page.route("**/keys/query", (route) => {
+    const { device_keys: deviceIdsByUser } = route.request().postDataJSON();
+    if (users[0].id in deviceIdsByUser) delete deviceIdsByUser[users[1].id];
+    return route.continue({ postData: JSON.stringify({ device_keys: deviceIdsByUser }) });
+  });
+  await page.goto(url);
+  await sendText(page, "secret second");
+  await selectRoom(newPage, getUserName(users[0]));
+  await findMessage(newPage, "secret second").waitFor();
 });
 
 test("a tab that is closed while it has the keys open does not block the others", async () => {

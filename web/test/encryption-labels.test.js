@@ -15,6 +15,7 @@ import {
   attachFile,
   findMessage,
   findPerson,
+  getUserName,
   pages,
   searchText,
   selectRoom,
@@ -23,8 +24,6 @@ import {
   waitForBadge,
   waitForReceiptDelay,
 } from "./pages.js";
-
-const getUserName = (user) => user.id.slice(1).split(":")[0];
 
 for (const losesResponse of [false, true]) {
   test(`a new encrypted chat sends no plaintext before the sync has its encryption event${losesResponse ? ", after a lost response" : ""}`, async () => {

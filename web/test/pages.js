@@ -175,3 +175,7 @@ export async function drawPhoto(page, width, height) {
   );
   return Buffer.from(url.split(",")[1], "base64");
 }
+
+export function getUserName(user) {
+  return user.id.slice(1).split(":")[0];
+}

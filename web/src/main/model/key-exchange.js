@@ -6,6 +6,7 @@
 import { ApiError, callApi, createTransactionId, encodePath } from "./api.js";
 import { toEncryptionError, toUserIds } from "./crypto-library.js";
 import { ENCRYPTION_TYPE, KEY_DEVICES_PROPERTY, KEYLESS_USERS_PROPERTY, toText } from "./events.js";
+import { fetchDeviceKeys, fetchOneTimeKeys } from "./key-requests.js";
 import { applyInbox, hasKeyStore, runWithKeys } from "./key-store.js";
 import { ownUserId, readValue, session, writeValue } from "./storage.js";
 import { Task } from "./task.js";
@@ -82,7 +83,7 @@ export class KeyExchange {
         callApi("GET", encodePath`/rooms/${room.id}/members?not_membership=leave`),
         callApi("GET", "/_weft/client/v1/boot"),
       ]);
-      const userIds = await this.#loadRecipients(machine, library, room, memberEvents);
+      const { userIds, hasAllUsers } = await this.#loadRecipients(machine, library, room, memberEvents);
       const deviceIdsByUser = await claimKeys(machine, library, userIds);
       const settings = createSettings(library, room);
       const roomId = new library.RoomId(room.id);
@@ -93,7 +94,7 @@ export class KeyExchange {
       }
       for (const request of await machine.shareRoomKey(roomId, toUserIds(library, userIds), settings))
         await sendRequest(machine, library, request);
-      this.#queriedRoomIds.add(room.id);
+      if (hasAllUsers) this.#queriedRoomIds.add(room.id);
       const plaintext = { ...content, ...describeRecipients(deviceIdsByUser) };
       return JSON.parse(await machine.encryptRoomEvent(roomId, type, JSON.stringify(plaintext)));
     });
@@ -117,7 +118,7 @@ export class KeyExchange {
   }
 
   /**
-   * Returns the users who may read a new message, and updates their devices.
+   * Updates the devices of the users who may read a new message. Returns those, and whether the server omitted none.
    * @param {OlmMachine} machine
    * @param {CryptoLibrary} library
    * @param {Room} room
@@ -130,9 +131,10 @@ export class KeyExchange {
     await machine.updateTrackedUsers(toUserIds(library, userIds));
     await sendPendingRequests(machine, library);
     // The sync need not report the devices of an invited user.
-    if (!this.#queriedRoomIds.has(room.id) || members.some(({ content }) => content.membership === "invite"))
-      await sendRequest(machine, library, machine.queryKeysForUsers(toUserIds(library, userIds)));
-    return userIds;
+    if (this.#queriedRoomIds.has(room.id) && members.every(({ content }) => content.membership !== "invite"))
+      return { userIds, hasAllUsers: true };
+    const response = await sendRequest(machine, library, machine.queryKeysForUsers(toUserIds(library, userIds)));
+    return { userIds, hasAllUsers: userIds.every((userId) => userId in response.device_keys) };
   }
 }
 
@@ -146,7 +148,7 @@ export class KeyExchange {
 async function claimKeys(machine, library, userIds) {
   const request = await machine.getMissingSessions(toUserIds(library, userIds));
   const requestedKeys = request ? JSON.parse(request.body).one_time_keys : {};
-  const response = request && (await fetchResponse(library, request));
+  const response = request ? await fetchResponse(library, request) : {};
   const otherUserIds = toUserIds(
     library,
     userIds.filter((userId) => userId !== ownUserId),
@@ -226,12 +228,14 @@ async function sendPendingRequests(machine, library) {
 async function sendRequest(machine, library, request) {
   const response = await fetchResponse(library, request);
   await machine.markRequestAsSent(toText(request.id), request.type, JSON.stringify(response));
+  return response;
 }
 
 /**
  * Without verification, cross-signing and backups, the library makes only these four kinds of request.
  * @param {CryptoLibrary} library
  * @param {OutgoingRequest | KeysClaimRequest} request
+ * @returns {Promise<Record<string, any>>}
  */
 function fetchResponse({ RequestType }, request) {
   const body = JSON.parse(request.body);
@@ -239,11 +243,8 @@ function fetchResponse({ RequestType }, request) {
     const { event_type: type, txn_id: transactionId } = /** @type {ToDeviceRequest} */ (request);
     return callApi("PUT", encodePath`/sendToDevice/${type}/${transactionId}`, body);
   }
-  const path = new Map([
-    [RequestType.KeysUpload, "/keys/upload"],
-    [RequestType.KeysQuery, "/keys/query"],
-    [RequestType.KeysClaim, "/keys/claim"],
-  ]).get(request.type);
-  if (!path) throw new Error(`unexpected request type ${RequestType[request.type]}`);
-  return callApi("POST", path, body);
+  if (request.type === RequestType.KeysUpload) return callApi("POST", "/keys/upload", body);
+  if (request.type === RequestType.KeysQuery) return fetchDeviceKeys(body.device_keys);
+  if (request.type === RequestType.KeysClaim) return fetchOneTimeKeys(body.one_time_keys);
+  throw new Error(`unexpected request type ${RequestType[request.type]}`);
 }

@@ -25,6 +25,7 @@ final class FakeMailbox implements MailboxGateway {
 
     MailboxHandler handler;
     boolean isFull;
+    int recordReadCount;
     private final List<Runnable> deliveries = new ArrayList<>();
     private long appliedCount;
 
@@ -61,6 +62,7 @@ final class FakeMailbox implements MailboxGateway {
 
     @Override
     public byte[] findRecordBody(String userId) {
+        recordReadCount++;
         return recordBodies.get(userId);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -250,8 +251,35 @@ class RemoteKeysTest {
         JsonNode response = amal.user
                 .post("/keys/query", "{'device_keys':{'" + String.join("':[],'", userIds) + "':[],'@amal:a.test':[]}}")
                 .assertOk();
-        assertThat(response.get("device_keys").propertyNames()).hasSize(5).contains(amal.user.id);
+        assertThat(response.get("device_keys").propertyNames()).hasSize(15).contains(amal.user.id);
         assertThat(response.get("failures").propertyNames()).containsExactly("b.test");
+    }
+
+    @Test
+    void claimReadsARecordOnlyOnceInEachPass() {
+        amal.queryKeys(bo.user.id);
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+        server.gateway.reachablePeers.clear();
+        int oldReadCount = mailbox.recordReadCount;
+
+        Reply reply = claimKeysOfBo(1000);
+
+        assertThat(reply.assertOk().findValuesAsString("key")).containsExactly("fallback");
+        assertThat(mailbox.recordReadCount - oldReadCount).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a claim is limited to 4,096 devices", withExceptions = AssertionError.class)
+    void claimForARoomWithManyDevicesIsAnswered() {
+        claimKeysOfBo(4200).assertOk();
+    }
+
+    /** Claims keys for Bo's device, and for devices that do not exist. */
+    private Reply claimKeysOfBo(int deviceCount) {
+        String claims = IntStream.range(0, deviceCount)
+                .mapToObj(index -> "'" + (index == 0 ? bo.id : "D" + index) + "':'signed_curve25519'")
+                .collect(Collectors.joining(","));
+        return amal.user.post("/keys/claim", "{'one_time_keys':{'" + bo.user.id + "':{" + claims + "}}}");
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.keys;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.http.MatrixException;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -115,9 +117,14 @@ public final class EncryptionPolicy {
                     + " joined and invited users, and client.max_encrypted_members is " + maxMemberCount
                     + ": each room key costs 1.4 kB for each device");
         }
-        return remoteKeys
-                .refreshRecords(newMembers, remoteKeys::hasFallbackKey)
-                .thenAccept(availabilities -> newMembers.forEach(userId -> {
+        Set<String> fallbackUserIds = new HashSet<>();
+        return SlicedLoop.runActions(context, newMembers, userId -> {
+                    if (remoteKeys.hasFallbackKey(userId)) {
+                        fallbackUserIds.add(userId);
+                    }
+                })
+                .thenCompose(_ -> remoteKeys.refreshRecords(newMembers, fallbackUserIds::contains))
+                .thenCompose(availabilities -> SlicedLoop.runActions(context, newMembers, userId -> {
                     String serverName = Identifiers.getServerName(userId);
                     Availability availability = availabilities.getOrDefault(serverName, Availability.REACHABLE);
                     requireMailbox(serverName, availability);

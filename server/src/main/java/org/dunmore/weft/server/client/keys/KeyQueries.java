@@ -32,9 +32,11 @@ final class KeyQueries {
     private static final int MAX_USERS_PER_REQUEST = 10_000;
     private static final int MAX_CLAIMS_PER_REQUEST = 4096;
 
-    // The records that one response reads. Further users are omitted, so clients query them again.
+    /** The records that one response reads. Further users are omitted, so clients query them again. */
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
-    private static final int MAX_RESPONSE_BYTES_PER_SERVER = 1 << 20;
+
+    /** A server's further users follow those of all other servers. */
+    private static final int FIRST_BYTES_PER_SERVER = 1 << 20;
 
     private static final String FAILURES = "failures";
     static final String ONE_TIME_KEYS = "one_time_keys";
@@ -96,44 +98,60 @@ final class KeyQueries {
         Stream.of(KeyUsage.values()).forEach(usage -> response.putObject(getSectionName(usage)));
         Map<String, Integer> byteCounts = new HashMap<>();
         AtomicInteger totalBytes = new AtomicInteger();
+        Map<String, List<String>> deferredUsers = new LinkedHashMap<>();
         return remoteKeys
                 .refreshRecords(deviceIdsByUser.keySet(), remoteKeys::hasRecordOrIsKeyless)
-                .thenCompose(availabilities -> runInSlices(deviceIdsByUser, (userId, deviceIds) -> {
-                    String serverName = Identifiers.getServerName(userId);
-                    if (byteCounts.getOrDefault(serverName, 0) > MAX_RESPONSE_BYTES_PER_SERVER
-                            || totalBytes.get() > MAX_RESPONSE_BYTES) {
-                        // A failure blocks no server of which the response has a user.
-                        if (byteCounts.getOrDefault(serverName, 0) > 0) {
+                .thenCompose(availabilities -> {
+                    BiConsumer<String, List<String>> addUser = (userId, deviceIds) -> {
+                        String serverName = Identifiers.getServerName(userId);
+                        if (totalBytes.get() <= MAX_RESPONSE_BYTES) {
+                            Availability availability = availabilities.getOrDefault(serverName, Availability.REACHABLE);
+                            int byteCount = answerQuery(response, session.userId(), userId, deviceIds, availability);
+                            byteCounts.merge(serverName, byteCount, Integer::sum);
+                            totalBytes.addAndGet(byteCount);
+                        } else if (byteCounts.getOrDefault(serverName, 0) > 0) {
+                            // A failure blocks no server of which the response has a user.
                             addFailure(response, userId);
                         }
-                        return;
-                    }
-                    UserKeys keys = findUserKeys(userId);
-                    int byteCount = keys == null ? 0 : JsonFields.serializeValue(keys.object()).length;
-                    byteCounts.merge(serverName, byteCount, Integer::sum);
-                    totalBytes.addAndGet(byteCount);
-                    Availability availability = availabilities.getOrDefault(serverName, Availability.REACHABLE);
-                    // An earlier release stores no keys.
-                    boolean isKnown = keys != null
-                            || remoteKeys.isKeyless(userId)
-                            || availability == Availability.REACHABLE
-                            || availability == Availability.UNSUPPORTED;
-                    // After a data loss, an empty list could delete the devices that the client has from a lost record.
-                    if (isKnown
-                            || (availability == Availability.UNREACHABLE
-                                    && !context.gateway().getServerLog().mayRowsReturn())) {
-                        addUserKeys(
-                                response,
-                                session.userId(),
-                                userId,
-                                deviceIds,
-                                keys != null ? keys : new UserKeys(JsonFields.createObject()));
-                    }
-                    if (!isKnown) {
-                        addFailure(response, userId);
-                    }
-                }))
+                    };
+                    return runInSlices(deviceIdsByUser, (userId, deviceIds) -> {
+                                if (byteCounts.getOrDefault(Identifiers.getServerName(userId), 0)
+                                        > FIRST_BYTES_PER_SERVER) {
+                                    deferredUsers.put(userId, deviceIds);
+                                } else {
+                                    addUser.accept(userId, deviceIds);
+                                }
+                            })
+                            .thenCompose(_ -> runInSlices(deferredUsers, addUser));
+                })
                 .thenApply(_ -> Response.fromJson(response));
+    }
+
+    /** Adds the keys of {@code userId} or a failure, and returns the size of the user's record. */
+    private int answerQuery(
+            ObjectNode response, String requesterId, String userId, List<String> deviceIds, Availability availability) {
+        UserKeys keys = findUserKeys(userId);
+        int byteCount = keys == null ? 0 : JsonFields.serializeValue(keys.object()).length;
+        // An earlier release stores no keys.
+        boolean isKnown = keys != null
+                || remoteKeys.isKeyless(userId)
+                || availability == Availability.REACHABLE
+                || availability == Availability.UNSUPPORTED;
+        // After a data loss, an empty list could delete the devices that the client has from a lost record.
+        if (isKnown
+                || (availability == Availability.UNREACHABLE
+                        && !context.gateway().getServerLog().mayRowsReturn())) {
+            addUserKeys(
+                    response,
+                    requesterId,
+                    userId,
+                    deviceIds,
+                    keys != null ? keys : new UserKeys(JsonFields.createObject()));
+        }
+        if (!isKnown) {
+            addFailure(response, userId);
+        }
+        return byteCount;
     }
 
     /** A remote device whose server issues no key in time gets its replicated fallback key. */
@@ -141,6 +159,7 @@ final class KeyQueries {
         Map<DeviceAddress, String> algorithms = parseClaims(JsonFields.parseBody(request));
         ObjectNode response = JsonFields.createObject();
         List.of(ONE_TIME_KEYS, FAILURES).forEach(response::putObject);
+        FallbackKeys fallbackKeys = new FallbackKeys(remoteKeys);
         return remoteKeys
                 .claimKeys(session.userId(), algorithms)
                 .thenCompose(claimedKeys -> runInSlices(algorithms, (device, algorithm) -> {
@@ -150,7 +169,7 @@ final class KeyQueries {
                     }
                     ObjectNode key = claimedKeys.containsKey(device)
                             ? claimedKeys.get(device)
-                            : remoteKeys.findFallbackKey(device, algorithm);
+                            : fallbackKeys.findKey(device, algorithm);
                     addClaimedKey(response, device, key);
                     if (key == null && remoteKeys.isUnknownAndUnreachable(device.userId())) {
                         addFailure(response, device.userId());

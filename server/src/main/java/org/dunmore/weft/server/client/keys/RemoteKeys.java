@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.Json;
@@ -18,6 +19,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -128,34 +130,48 @@ final class RemoteKeys {
         Map<DeviceAddress, ObjectNode> claimedKeys = new HashMap<>();
         List<CompletableFuture<?>> claims = new ArrayList<>();
         Map<String, ObjectNode> requestsByServer = new HashMap<>();
-        algorithms.forEach((device, algorithm) -> {
-            String serverName = Identifiers.getServerName(device.userId());
-            if (!serverName.equals(context.serverName())
-                    && (mailbox.getAvailability(serverName) == Availability.REACHABLE
-                            || (mailbox.getAvailability(serverName) == Availability.UNREACHABLE
-                                    && lacksFallbackKey(device, algorithm)))) {
-                ObjectNode request = requestsByServer.computeIfAbsent(serverName, _ -> JsonFields.createObject());
-                request.withObjectProperty(device.userId()).put(device.deviceId(), algorithm);
-                if (JsonFields.serializeValue(request).length > MAX_CLAIM_QUERY_BYTES) {
-                    requestsByServer.remove(serverName);
-                    claims.add(sendClaim(requesterId, serverName, request, claimedKeys));
-                }
-            }
-        });
-        requestsByServer.forEach(
-                (serverName, request) -> claims.add(sendClaim(requesterId, serverName, request, claimedKeys)));
+        FallbackKeys fallbackKeys = new FallbackKeys(this);
+        return SlicedLoop.runActions(context, algorithms.entrySet(), claim -> {
+                    DeviceAddress device = claim.getKey();
+                    String serverName = Identifiers.getServerName(device.userId());
+                    if (!serverName.equals(context.serverName())
+                            && (mailbox.getAvailability(serverName) == Availability.REACHABLE
+                                    || (mailbox.getAvailability(serverName) == Availability.UNREACHABLE
+                                            && fallbackKeys.findKey(device, claim.getValue()) == null))) {
+                        ObjectNode request =
+                                requestsByServer.computeIfAbsent(serverName, _ -> JsonFields.createObject());
+                        request.withObjectProperty(device.userId()).put(device.deviceId(), claim.getValue());
+                        if (JsonFields.serializeValue(request).length > MAX_CLAIM_QUERY_BYTES) {
+                            requestsByServer.remove(serverName);
+                            claims.add(sendClaim(requesterId, serverName, request, claimedKeys));
+                        }
+                    }
+                })
+                .thenCompose(_ -> {
+                    requestsByServer.forEach((serverName, request) ->
+                            claims.add(sendClaim(requesterId, serverName, request, claimedKeys)));
+                    return awaitClaims(claims, algorithms, claimedKeys);
+                });
+    }
+
+    private CompletableFuture<Map<DeviceAddress, ObjectNode>> awaitClaims(
+            List<CompletableFuture<?>> claims,
+            Map<DeviceAddress, String> algorithms,
+            Map<DeviceAddress, ObjectNode> claimedKeys) {
         CompletableFuture<Map<DeviceAddress, ObjectNode>> result = new CompletableFuture<>();
         var _ = CompletableFuture.allOf(claims.toArray(CompletableFuture[]::new))
                 .whenCompleteAsync((_, _) -> result.complete(claimedKeys), context.eventLoop());
         var _ = context.eventLoop()
                 .schedule(
                         () -> {
-                            // A device without a fallback key is worth the full timeout of the query.
-                            if (!result.isDone()
-                                    && algorithms.entrySet().stream()
-                                            .allMatch(claim -> claimedKeys.containsKey(claim.getKey())
-                                                    || !lacksFallbackKey(claim.getKey(), claim.getValue()))) {
-                                result.complete(claimedKeys);
+                            if (!result.isDone()) {
+                                // A device without a fallback key is worth the full timeout of the query.
+                                var _ = hasKeyForEachDevice(algorithms, claimedKeys)
+                                        .thenAccept(hasKeys -> {
+                                            if (hasKeys) {
+                                                result.complete(claimedKeys);
+                                            }
+                                        });
                             }
                         },
                         CLAIM_TIMEOUT_MILLIS,
@@ -163,15 +179,19 @@ final class RemoteKeys {
         return result;
     }
 
-    @Nullable
-    ObjectNode findFallbackKey(DeviceAddress device, String algorithm) {
-        UserKeys keys = findUserKeys(device.userId());
-        return keys == null ? null : keys.findFallbackKey(device.deviceId(), algorithm);
-    }
-
-    private boolean lacksFallbackKey(DeviceAddress device, String algorithm) {
-        return !Identifiers.isUserOfServer(device.userId(), context.serverName())
-                && findFallbackKey(device, algorithm) == null;
+    /** Completes with whether each remote device in {@code algorithms} has a claimed key or a fallback key. */
+    private CompletableFuture<Boolean> hasKeyForEachDevice(
+            Map<DeviceAddress, String> algorithms, Map<DeviceAddress, ObjectNode> claimedKeys) {
+        FallbackKeys fallbackKeys = new FallbackKeys(this);
+        AtomicBoolean hasKeys = new AtomicBoolean(true);
+        return SlicedLoop.runActions(context, algorithms.entrySet(), claim -> {
+                    DeviceAddress device = claim.getKey();
+                    hasKeys.set(hasKeys.get()
+                            && (claimedKeys.containsKey(device)
+                                    || Identifiers.isUserOfServer(device.userId(), context.serverName())
+                                    || fallbackKeys.findKey(device, claim.getValue()) != null));
+                })
+                .thenApply(_ -> hasKeys.get());
     }
 
     private CompletableFuture<?> sendClaim(
