@@ -167,7 +167,12 @@ class EncryptionFaultTest(ClusterTestCase):
         )
         device.run_command("joinRoom", room_id)
         self.memberships.write_value((room_id, invitee), "join", invitee.server)
-        shared_messages = self.shared_messages[room_id, invitee] if invitee.is_cross_signed(device) else []
+        # The SDK refuses shared keys if their sender has logged out before it could verify that device.
+        shared_messages = [
+            each
+            for each in self.shared_messages[room_id, invitee]
+            if invitee.is_cross_signed(device) and each.device in self.inviters[room_id, invitee].devices
+        ]
         for message in shared_messages:
             message.reader_ids.add(device.device_id)
         if shared_messages:
