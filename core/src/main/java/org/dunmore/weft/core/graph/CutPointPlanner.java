@@ -52,7 +52,8 @@ final class CutPointPlanner {
             mergedWeight += weight;
             trackCoverage(start, end, unsignedPositions);
             clearedPositions.set(end - 1, !uncoveredPositions.isEmpty());
-            if (!uncoveredPositions.isEmpty() && isFixed(start, end)) {
+            // A cut point also ends the stored rows of the open segment.
+            if (!uncoveredPositions.isEmpty() && end >= (room.getLength() & -Segment.ROW_COUNT)) {
                 requireCutPoint(end);
             }
             if (uncoveredPositions.isEmpty()) {
@@ -71,11 +72,6 @@ final class CutPointPlanner {
                 uncoveredPositions.clear(event.getParentPositions()[0]);
             }
         }
-    }
-
-    /** A cut point also ends a text block, and the stored rows of the open segment. */
-    private boolean isFixed(int start, int end) {
-        return end >= (room.getLength() & -Segment.ROW_COUNT) || room.getTexts().findBlockBefore(start) == start;
     }
 
     /** Keeps the cut point before {@code end}. */

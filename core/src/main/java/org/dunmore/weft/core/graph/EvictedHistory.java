@@ -158,9 +158,7 @@ public final class EvictedHistory {
                 }
                 return caches.rowWriter().encodeStub(event, null, summary);
             }
-            return event.hasTextInBlock()
-                    ? caches.rowWriter().encodeWholeRow(event, event.getPackedBody(), event.getSignature())
-                    : null;
+            return encodeWithoutBlock(event);
         });
         plan.chunks.forEach(chunk ->
                 store.put(chunk.reference().createRowKey(), chunk.reference().encodeValue()));
@@ -168,6 +166,13 @@ public final class EvictedHistory {
         deleteCopies(plan.startPosition);
         setCursor(plan.startPosition + SEGMENT_LENGTH);
         return true;
+    }
+
+    /** Returns null unless the text of {@code event} is in a block. */
+    private @Nullable ByteWriter encodeWithoutBlock(StoredEvent event) {
+        return event.hasTextInBlock()
+                ? caches.rowWriter().encodeWholeRow(event, event.getPackedBody(), event.getSignature())
+                : null;
     }
 
     static byte[] computeSummary(StoredEvent event) {
@@ -254,11 +259,31 @@ public final class EvictedHistory {
         if (clearedPositions.isEmpty()) {
             return false;
         }
+        inlineTextBlocks(clearedPositions);
         room.getLog().clearCutPoints(clearedPositions);
         // A stored pack must start and end at cut points.
         deleteRows(Table.PACK_RANGES, 0, clearedPositions.length() + 1);
         deleteRows(Table.PACKS, 0, clearedPositions.length() + 1);
         return true;
+    }
+
+    /** Only a cut point marks the end of a block, so each block that ends at one of {@code positions} moves into its rows. */
+    private void inlineTextBlocks(BitSet positions) {
+        for (int start = room.getTexts().findBlockAfter(-1);
+                start < positions.length();
+                start = room.getTexts().findBlockAfter(start)) {
+            int lastPosition = start;
+            while (!room.getEvent(lastPosition).isCutPoint()) {
+                lastPosition++;
+            }
+            if (positions.get(lastPosition)) {
+                for (int segment = start & -SEGMENT_LENGTH; segment <= lastPosition; segment += SEGMENT_LENGTH) {
+                    room.getLog().rewriteSegment(segment, this::encodeWithoutBlock);
+                }
+                store.delete(Table.TEXT_BLOCKS.createKey(room.getNumber(), start));
+                store.commitWritesIfLarge();
+            }
+        }
     }
 
     /** Calls the erasure listeners for the stub at {@code position}, which a restore has erased while no listener existed. */

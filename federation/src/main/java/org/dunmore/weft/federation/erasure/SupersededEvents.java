@@ -63,15 +63,18 @@ final class SupersededEvents implements BackgroundJobs.Job {
     @Override
     public boolean runSlice() {
         List<EventId> ids = EventReissuer.listFormerIds(context.store(), room.getId(), lastId, EVENTS_PER_SLICE);
+        if (lastId == null && !ids.isEmpty()) {
+            state.requestReview(room);
+        }
         for (EventId id : ids) {
             int position = room.findPosition(id);
             StoredEvent event = position < 0 ? null : room.getEvent(position);
-            if (event != null && EventReissuer.findCopyId(context.store(), room, id) != null) {
-                if (event.isState()) {
-                    state.addOriginal(room, event);
-                } else if (event.getErasureProof() == null && signer.maySign(room, event)) {
-                    signer.eraseOwnEvent(room, event);
-                }
+            if (event != null
+                    && !event.isState()
+                    && event.getErasureProof() == null
+                    && EventReissuer.findCopyId(context.store(), room, id) != null
+                    && signer.maySign(room, event)) {
+                signer.eraseOwnEvent(room, event);
             }
             lastId = id;
         }

@@ -1,15 +1,14 @@
 package org.dunmore.weft.federation.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -25,14 +24,13 @@ import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Handles a state event that returns after {@link EventReissuer} has sent it again. The original is concurrent with each change
  * that followed its copy, and can win. The last such change of a local user is then sent again, and the original is erased.
  */
 final class SupersededState {
-    private static final long POLL_MILLIS = 1000;
+    private static final long REVIEW_DELAY_MILLIS = 500;
 
     private final NodeContext context;
     private final RoomGateway gateway;
@@ -40,8 +38,10 @@ final class SupersededState {
     private final ProofSigner signer;
     private final Alarm alarm;
 
-    /** The positions of the originals whose room has yet to recover. */
-    private final Map<Room, Set<Integer>> positionsByRoom = new LinkedHashMap<>();
+    private final SequencedSet<Room> changedRooms = new LinkedHashSet<>();
+
+    /** The rooms that have originals, and have yet to recover. */
+    private final Set<Room> waitingRooms = new LinkedHashSet<>();
 
     SupersededState(
             NodeContext context,
@@ -57,59 +57,72 @@ final class SupersededState {
         alarm = new Alarm(context.scheduler(), () -> jobs.addJob(job));
     }
 
-    /** Requires {@link EventReissuer#findCopyId} to return an ID for {@code original}. */
-    void addOriginal(Room room, StoredEvent original) {
-        eraseUnlessCurrent(room, original);
-        positionsByRoom.computeIfAbsent(room, _ -> new HashSet<>()).add(original.getPosition());
-        alarm.wakeAfter(POLL_MILLIS);
+    /** Call it when an original, a copy or the row that links them may have returned. */
+    void requestReview(Room room) {
+        changedRooms.add(room);
+        alarm.wakeAfter(REVIEW_DELAY_MILLIS);
     }
 
     private boolean runSlice() {
-        positionsByRoom.keySet().removeIf(Room::isDeleted);
-        // A change that has yet to return may replace the one that would be sent again.
-        Room room = positionsByRoom.keySet().stream()
-                .filter(candidate -> !gateway.getRecovery().isRecovering(candidate.getId())
-                        && !gateway.hasPendingEvents(candidate.getId()))
-                .findFirst()
-                .orElse(null);
+        changedRooms.removeIf(Room::isDeleted);
+        waitingRooms.removeIf(Room::isDeleted);
+        Room room = changedRooms.isEmpty()
+                ? waitingRooms.stream().filter(this::hasRecovered).findFirst().orElse(null)
+                : changedRooms.removeFirst();
         if (room == null) {
-            if (!positionsByRoom.isEmpty()) {
-                alarm.wakeAfter(POLL_MILLIS);
+            if (!waitingRooms.isEmpty()) {
+                alarm.wakeAfter(REVIEW_DELAY_MILLIS);
             }
             return false;
         }
-        // A join needs the join rule.
-        List<StoredEvent> originals = requireNonNull(positionsByRoom.remove(room)).stream()
-                .sorted()
-                .map(room::getEvent)
-                .sorted(Comparator.comparing(event -> event.getType().equals(EventTypes.MEMBER)))
-                .toList();
-        originals.forEach(original -> repeatLastChange(room, original));
-        originals.forEach(original -> eraseUnlessCurrent(room, room.getEvent(original.getPosition())));
+        List<StateEvent> originals = listOriginals(room);
+        if (originals.isEmpty() || hasRecovered(room)) {
+            waitingRooms.remove(room);
+            originals.forEach(original -> repeatLastChange(room, original));
+        } else {
+            waitingRooms.add(room);
+        }
+        originals.forEach(original -> eraseUnlessCurrent(room, original));
         return true;
     }
 
+    /** A change that has yet to return may replace the one that would be sent again. */
+    private boolean hasRecovered(Room room) {
+        return !gateway.getRecovery().isRecovering(room.getId()) && !gateway.hasPendingEvents(room.getId());
+    }
+
+    /** Returns the member events last, because a join needs the join rule. */
+    private List<StateEvent> listOriginals(Room room) {
+        StateGraph graph = room.getStateGraph();
+        return IntStream.range(0, graph.getCommittedEventCount())
+                .mapToObj(graph::getEvent)
+                .filter(event -> EventReissuer.findCopyId(context.store(), room, event.getId()) != null)
+                .sorted(Comparator.comparing(event -> event.getType().equals(EventTypes.MEMBER)))
+                .toList();
+    }
+
     /** The state keeps the text of an original that wins, unless the copy has lost it. */
-    private void eraseUnlessCurrent(Room room, StoredEvent original) {
+    private void eraseUnlessCurrent(Room room, StateEvent event) {
+        StoredEvent original = room.getEvent(event.getPosition());
         EventId copyId = EventReissuer.findCopyId(context.store(), room, original.getId());
         if (copyId != null
                 && original.getErasureProof() == null
                 && signer.maySign(room, original)
-                && (findIfCurrent(room, original) == null
+                && (!event.equals(room.getCurrentState().get(event.getType(), event.getStateKey()))
                         || copyId.equals(original.getId())
                         || !views.apply(room).isShownInFull(room.findPosition(copyId)))) {
             signer.eraseOwnEvent(room, original);
         }
     }
 
-    private void repeatLastChange(Room room, StoredEvent original) {
-        StateEvent winner = findIfCurrent(room, original);
+    private void repeatLastChange(Room room, StateEvent original) {
+        StateEvent winner = room.getCurrentState().get(original.getType(), original.getStateKey());
         // Power levels are deltas, so their last event does not stand for the earlier ones.
-        if (winner == null || winner.getType().equals(EventTypes.POWER_LEVELS)) {
+        if (winner == null || original.getType().equals(EventTypes.POWER_LEVELS)) {
             return;
         }
-        List<StateEvent> changes = listLaterChanges(room, winner);
-        if (changes.isEmpty()) {
+        List<StateEvent> changes = listLaterChanges(room, original);
+        if (changes.isEmpty() || changes.getLast().equals(winner)) {
             return;
         }
         StateEvent last = changes.getLast();
@@ -124,12 +137,15 @@ final class SupersededState {
         repeatEvent(room, last);
     }
 
-    /** Returns the events that have replaced the copy of {@code winner}, in order. It is empty if the key has any other concurrent event. */
-    private List<StateEvent> listLaterChanges(Room room, StateEvent winner) {
+    /**
+     * Returns the events that have replaced the copy of {@code original}, in order. It is empty if the key has another
+     * concurrent event, or one that follows both.
+     */
+    private List<StateEvent> listLaterChanges(Room room, StateEvent original) {
         StateGraph graph = room.getStateGraph();
-        EventId copyId = EventReissuer.findCopyId(context.store(), room, winner.getId());
-        List<StateEvent> concurrentEvents = graph.listEventsOfKey(winner.getType(), winner.getStateKey()).stream()
-                .filter(event -> !graph.includesEvent(winner.getFrontierAfter(), event))
+        EventId copyId = EventReissuer.findCopyId(context.store(), room, original.getId());
+        List<StateEvent> concurrentEvents = graph.listEventsOfKey(original.getType(), original.getStateKey()).stream()
+                .filter(event -> !graph.includesEvent(original.getFrontierAfter(), event))
                 .toList();
         StateEvent copy = concurrentEvents.stream()
                 .filter(event -> event.getId().equals(copyId))
@@ -139,7 +155,9 @@ final class SupersededState {
             return List.of();
         }
         StateEvent last = concurrentEvents.getLast();
-        return concurrentEvents.stream().allMatch(event -> graph.includesEvent(last.getFrontierAfter(), event))
+        return !graph.includesEvent(last.getFrontierBefore(), original)
+                        && concurrentEvents.stream()
+                                .allMatch(event -> graph.includesEvent(last.getFrontierAfter(), event))
                 ? concurrentEvents.stream()
                         .filter(event -> graph.includesEvent(event.getFrontierBefore(), copy))
                         .toList()
@@ -166,11 +184,5 @@ final class SupersededState {
         } catch (UnauthorizedException _) {
             // The sender has lost the right since, so the original stays in effect.
         }
-    }
-
-    private static @Nullable StateEvent findIfCurrent(Room room, StoredEvent event) {
-        StateEvent current = room.getCurrentState()
-                .get(event.getType(), requireNonNull(event.getLocalBody().stateKey()));
-        return current != null && current.getPosition() == event.getPosition() ? current : null;
     }
 }

@@ -2,15 +2,18 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.archive.EvictionReport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stub whose chunk no archive has replaces no readable event, and causes no endless transfer. */
 @Tag("slow")
@@ -48,13 +51,7 @@ class LostChunkTest extends EvictionFixture {
 
     @Test
     void restoreKeepsHistoryThatAWipeHasReturnedFromAMember() {
-        SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
-        fixture.restartServer(0, SimulatedServer::wipeDisk);
-        simulation.runFor(180_000);
-        fixture.awaitConvergence(0, 1);
-        killArchives();
-
-        assertRestoreKeepsAllEventsReadable(backup);
+        assertRestoreKeepsAllEventsReadable(wipeAfterBackup());
     }
 
     @ParameterizedTest
@@ -77,6 +74,62 @@ class LostChunkTest extends EvictionFixture {
         }
 
         assertRestoreKeepsAllEventsReadable(backup);
+    }
+
+    @Test
+    void restoreKeepsReturnedHistoryThatPrecedesATextBlock() {
+        fixture.sendMessage(0);
+        fixture.awaitConvergence(0, 1);
+        fixture.sendMessages(1, 600);
+        fixture.awaitConvergence(0, 1);
+        fixture.splitNetwork(0);
+        fixture.sendMessages(1, 600);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitConvergence(0, 1);
+        fixture.sendMessages(0, 2);
+        evictAllBut(900);
+        fixture.sendMessages(0, 600);
+        assertThat(fixture.getServer(0).getProcess().disk.listKeys(Table.TEXT_BLOCKS.createKey()))
+                .isNotEmpty();
+
+        assertRestoreKeepsAllEventsReadable(wipeAfterBackup());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a stub keeps its signature for a cut point of the open segment",
+            withExceptions = AssertionError.class)
+    void restoreKeepsReturnedHistoryOfAChainThatContinuesInTheOpenSegment() {
+        fixture.sendMessage(0);
+        fixture.awaitConvergence(0, 1);
+        for (int count = 0; count < 4; count++) {
+            fixture.sendMessages(1, 150);
+            fixture.awaitConvergence(0, 1);
+        }
+        fixture.sendMessage(0);
+        fixture.awaitConvergence(0, 1);
+        evictHistory(0);
+
+        assertRestoreKeepsAllEventsReadable(wipeAfterBackup());
+    }
+
+    private void evictAllBut(int retainedCount) {
+        CompletableFuture<CompletableFuture<EvictionReport>> round = new CompletableFuture<>();
+        fixture.getServer(0)
+                .getProcess()
+                .runTask(() -> round.complete(getArchives(0).evictHistory(Long.MAX_VALUE, retainedCount)));
+        simulation.awaitResult(round.thenCompose(report -> report));
+    }
+
+    private SimulatedServer.Snapshot wipeAfterBackup() {
+        fixture.awaitConvergence(0, 1);
+        simulation.runFor(5000);
+        SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        simulation.runFor(180_000);
+        fixture.awaitConvergence(0, 1);
+        killArchives();
+        return backup;
     }
 
     @Test
