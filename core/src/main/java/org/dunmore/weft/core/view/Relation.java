@@ -23,7 +23,7 @@ public record Relation(String type, EventId parentId) {
     }
 
     /** Returns the stored message of the same sender that {@code event} edits, or null. */
-    static @Nullable StoredEvent findEditedEvent(Room room, StoredEvent event) {
+    public static @Nullable StoredEvent findEditedEvent(Room room, StoredEvent event) {
         if (event.isFlatMessage() || event.isState() || event.isMerge()) {
             return null;
         }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.erasure;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.dunmore.weft.core.graph.Room;
@@ -38,10 +39,26 @@ final class EditEraser implements BackgroundJobs.Job {
                     && !event.isState()
                     && event.getErasureProof() != null
                     && signer.maySign(room, event)) {
-                context.store().put(Table.UNERASED_EDITS.createKey(room.getNumber(), position), new byte[0]);
-                jobs.addJob(this);
+                queueOriginal(room, position, jobs);
             }
         });
+        context.rooms().addAppendListener(room -> {
+            StoredEvent original = context.rooms().isAppendingOwnEvent()
+                    ? Relation.findEditedEvent(room, room.getEvent(room.getLength() - 1))
+                    : null;
+            if (original != null && original.getErasureProof() != null) {
+                queueOriginal(room, original.getPosition(), jobs);
+            }
+        });
+        jobs.addJob(this);
+    }
+
+    private void queueOriginal(Room room, int position, BackgroundJobs jobs) {
+        byte[] key = Table.UNERASED_EDITS.createKey(room.getNumber(), position);
+        context.store().put(key, new byte[0]);
+        if (Arrays.equals(key, currentKey)) {
+            cursor = null;
+        }
         jobs.addJob(this);
     }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers 0 and 1 share a private room, to which server 1 invites the user of server 2. */
 class DeclineTest {
@@ -168,6 +169,23 @@ class DeclineTest {
 
     @Test
     void declineWithTheSignatureOfDataFormat7IsValid() {
+        publishLegacyDecline();
+
+        assertThat(fixture.isDeclined(0, invitee)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the signature of data format 7 covers neither the room nor the user",
+            withExceptions = AssertionError.class)
+    void legacyDeclineOfAForgedInviteWithTheSameIdEndsNoOtherInvite() {
+        // A server of 0.4.0 signs these bytes when any of its users declines an invented invite under this ID.
+        publishLegacyDecline();
+
+        assertThat(fixture.isDeclined(0, invitee)).isFalse();
+    }
+
+    private void publishLegacyDecline() {
         ServerIdentity signer = invitee.server().getIdentity();
         byte[] signedBytes = new ByteWriter()
                 .writeBytes("weft decline v1\0".getBytes(UTF_8))
@@ -180,8 +198,6 @@ class DeclineTest {
                         signer.certificate().encoded())
                 .createBody());
         simulation.runFor(5000);
-
-        assertThat(fixture.isDeclined(0, invitee)).isTrue();
     }
 
     @Test

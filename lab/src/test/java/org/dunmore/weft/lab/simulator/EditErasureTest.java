@@ -8,8 +8,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The user of server 1 edits a message, which the creator then redacts. */
 class EditErasureTest {
@@ -47,16 +45,17 @@ class EditErasureTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the erasure of an original starts the search for its edits",
-            withExceptions = AssertionFailedError.class)
     void editThatFollowsTheErasureIsErased() {
         EventId originalId = fixture.sendMessage(1);
         fixture.redactEvent(1, originalId);
         simulation.runFor(60_000);
 
+        // The erasure can precede the confirmation of the send.
+        fixture.getServer(1)
+                .getNode()
+                .getRooms()
+                .addTypeListener("m.room.message", (_, edit) -> simulation.checker.erasures.exemptEvent(edit.getId()));
         EventId editId = sendRelation(fixture.getUser(1), "m.replace", originalId);
-        simulation.checker.erasures.exemptEvent(editId);
         simulation.runFor(1_800_000);
 
         assertThat(fixture.isErased(1, editId)).as("the edit is erased").isTrue();

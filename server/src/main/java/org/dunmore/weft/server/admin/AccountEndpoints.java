@@ -1,10 +1,17 @@
 package org.dunmore.weft.server.admin;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.server.client.account.AccountState;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.RegistrationTokens;
@@ -23,6 +30,7 @@ record AccountEndpoints(
         Profiles profiles,
         MembershipEndpoints memberships,
         RegistrationTokens tokens,
+        RoomRegistry rooms,
         String serverName) {
     private static final int DEFAULT_TOKEN_HOURS = 7 * 24;
 
@@ -109,7 +117,33 @@ record AccountEndpoints(
     }
 
     Response deactivateUser(Request request) {
-        return changeUser(request, accounts::deactivateUser);
+        String username = getUsername(JsonFields.parseBody(request).requireOnlyProperties("username"));
+        String userId = accounts.toUserId(username);
+        List<String> roomIds = rooms.getRooms().stream()
+                .filter(room -> isLastAdministrator(room, userId))
+                .map(room -> room.getId().toString())
+                .sorted()
+                .toList();
+        return Response.fromJson(
+                Map.of("user_id", accounts.deactivateUser(username), "rooms_without_administrator", roomIds));
+    }
+
+    /** Returns whether {@code userId} is the only member who may change the levels of a room that has other members. */
+    private static boolean isLastAdministrator(Room room, String userId) {
+        RoomState state = room.getCurrentState();
+        if (state.getMembership(userId) != Membership.JOIN) {
+            return false;
+        }
+        PowerLevels levels = state.getPowerLevels();
+        long requiredLevel = levels.getRequiredLevel(EventTypes.POWER_LEVELS, true);
+        return levels.getUserLevel(userId) >= requiredLevel
+                && levels.getDefaultUserLevel() < requiredLevel
+                && levels.listUsersAbove(requiredLevel - 1).stream()
+                        .noneMatch(
+                                otherId -> !otherId.equals(userId) && state.getMembership(otherId) == Membership.JOIN)
+                && state.listEvents(event -> event.getMembership() == Membership.JOIN)
+                                .size()
+                        > 1;
     }
 
     private Response changeUser(Request request, UnaryOperator<String> operation) {

@@ -58,6 +58,7 @@ public final class AdminApi {
                 context.clientApi().getProfiles(),
                 context.clientApi().getMembershipEndpoints(),
                 context.clientApi().getRegistrationTokens(),
+                context.server().rooms(),
                 context.server().serverName());
         api.addAsyncRoute("GET", "/users", serverLog.awaitRows(_ -> accounts.listUsers()));
         api.addAsyncRoute("POST", "/users", serverLog.awaitRowsAsync(accounts::createUser));

@@ -213,7 +213,13 @@ final class UserCommand {
             name = "deactivate",
             description = "Ends the user's logins and memberships. This cannot be undone. Their messages stay.")
     void deactivateUser(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username) {
-        changeUser(config, "/users/deactivate", username, "Deactivated");
+        for (JsonNode roomId :
+                changeUser(config, "/users/deactivate", username, "Deactivated").path("rooms_without_administrator")) {
+            spec.commandLine()
+                    .getOut()
+                    .println("Warning: no remaining member of " + roomId.asString()
+                            + " can change its power levels; its members need a new room");
+        }
     }
 
     @Command(
@@ -240,11 +246,12 @@ final class UserCommand {
         }
     }
 
-    private void changeUser(ConfigOption config, String path, String username, String resultLabel) {
+    private JsonNode changeUser(ConfigOption config, String path, String username, String resultLabel) {
         JsonNode response = JsonClient.forAdminApi(config.loadConfig()).post(path, Map.of("username", username));
         spec.commandLine()
                 .getOut()
                 .println(resultLabel + " " + response.path("user_id").asString());
+        return response;
     }
 
     private void setPassword(ConfigOption config, String path, String username) throws IOException {

@@ -7,7 +7,6 @@ import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class DeactivationTest extends FederationFixture {
@@ -104,9 +103,6 @@ class DeactivationTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the command does not check the power levels of the user's rooms",
-            withExceptions = AssertionError.class)
     void deactivationOfTheLastAdministratorNamesTheRoom() throws Exception {
         TrainingRun.joinRoom(federation.registerUser("north", "carol"), roomId, "north");
 

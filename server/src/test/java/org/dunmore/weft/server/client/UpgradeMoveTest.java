@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerIdentity;
@@ -14,6 +15,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Declines;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -48,6 +50,33 @@ class UpgradeMoveTest extends UpgradeFixture {
 
         moderator.get("/pushrules/global/room/" + newId).assertError(404, "M_NOT_FOUND");
         awaitMembership(newId, member, "invite");
+    }
+
+    @Test
+    void settingsAreCopiedAgainIfADataLossRemovesOnlyTheirCopy() {
+        String tagsPath = "/user/" + moderator.id + "/rooms/%s/tags";
+        moderator.put(tagsPath.formatted(roomId) + "/m.favourite", "{}").assertOk();
+        moderator.put("/pushrules/global/room/" + roomId, "{'actions':[]}").assertOk();
+        MemoryStore backup = new MemoryStore();
+        ApiFixture.runOnLoop(() -> ApiFixture.copyStore(east.store, backup));
+        String newId = upgradeAndMove(roomId);
+        federation.awaitQuiescence();
+
+        ApiFixture.runOnLoop(() -> {
+            List<byte[]> keys = new ArrayList<>();
+            east.store.scanPrefix(Table.ACCOUNT_DATA.createKey(), (key, _) -> keys.add(key));
+            keys.forEach(east.store::delete);
+            backup.scanPrefix(Table.ACCOUNT_DATA.createKey(), (key, value) -> {
+                east.store.put(key, value);
+                return true;
+            });
+        });
+        RoomUpgradeTest.restartWithoutFinishedSteps(east);
+        federation.awaitQuiescence();
+
+        federation.awaitAssertions(
+                () -> moderator.get(tagsPath.formatted(newId)).assertBody("{'tags':{'m.favourite':{}}}"));
+        moderator.get("/pushrules/global/room/" + newId).assertOk();
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
@@ -214,11 +215,21 @@ final class RoomMigration {
             markFinished(SETTINGS_DUE_STEP + userId);
         }
         if (!mayLackRows()) {
-            if (!isFinished(userId) && isFinished(SETTINGS_DUE_STEP + userId)) {
-                services.settings().copyRoomSettings(userId, room.getId(), successorId);
+            boolean isDue = isFinished(SETTINGS_DUE_STEP + userId);
+            if (!isFinished(userId) && (isDue || hasRecordedMove(successor, userId))) {
+                services.settings().copyRoomSettings(userId, room.getId(), successorId, !isDue);
             }
             markFinished(userId);
         }
+    }
+
+    /** Returns whether a release that records the copy of the settings has joined {@code userId}. Release 0.4.0 keeps no record. */
+    private static boolean hasRecordedMove(Room successor, String userId) {
+        return RoomAccess.isJoined(successor, userId)
+                && (successor.getStateGraph().getRoomVersion() == RoomVersion.WEFT_3
+                        || successor.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).stream()
+                                .anyMatch(event ->
+                                        StateWrite.isOwnMembership(event) && RoomMoves.isMove(successor, event)));
     }
 
     private boolean mayLackRows() {

@@ -55,7 +55,7 @@ public final class RoomUpgrades {
     /** Copies a user's private settings for a room to its replacement. */
     @FunctionalInterface
     public interface SettingsCopier {
-        void copyRoomSettings(String userId, RoomId roomId, RoomId successorId);
+        void copyRoomSettings(String userId, RoomId roomId, RoomId successorId, boolean mayBeCopied);
     }
 
     /** What an upgrade reads and changes on this server. */
@@ -259,7 +259,7 @@ public final class RoomUpgrades {
             RoomId successorId =
                     createSuccessor(room, userId, version, creators).getId();
             if (!context.gateway().getServerLog().mayLackRows()) {
-                services.settings().copyRoomSettings(userId, room.getId(), successorId);
+                services.settings().copyRoomSettings(userId, room.getId(), successorId, false);
             }
             redactEndedTombstones(room, userId);
             announceOutdatedServers(room, userId, report.path(OUTDATED_SERVERS));

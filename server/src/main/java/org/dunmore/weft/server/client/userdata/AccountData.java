@@ -186,15 +186,23 @@ public final class AccountData {
         }
     }
 
-    /** Gives {@code successorId} the user's tags and push rules of {@code roomId}, and its entries in {@code m.direct}, as far as the quota permits. */
-    public void copyRoomSettings(String userId, RoomId roomId, RoomId successorId) {
+    /**
+     * Gives {@code successorId} the user's tags and push rules of {@code roomId}, and its entries in {@code m.direct}, as far as the quota permits.
+     * The tags of {@code successorId}, even if empty, record the copy in the server log.
+     *
+     * @param mayBeCopied whether a data loss can have removed the caller's record of an earlier copy
+     */
+    public void copyRoomSettings(String userId, RoomId roomId, RoomId successorId, boolean mayBeCopied) {
+        boolean hasRecord = entries.containsLocal(userId, successorId.toString(), TAG_TYPE);
+        if (mayBeCopied && hasRecord) {
+            return;
+        }
         ObjectNode tags = entries.findLocal(userId, roomId.toString(), TAG_TYPE);
         ObjectNode direct = entries.findLocal(userId, GLOBAL_SCOPE, DIRECT_TYPE);
-        if (tags != null && !entries.containsLocal(userId, successorId.toString(), TAG_TYPE)) {
-            storeWithinQuota(userId, successorId.toString(), TAG_TYPE, tags.withObjectProperty("content"));
-        }
+        boolean hasSettings = tags != null;
         ObjectNode ruleChanges = readPushRuleChanges(userId);
         if (PushRules.copyRoomRules(ruleChanges, roomId.toString(), successorId.toString())) {
+            hasSettings = true;
             storeWithinQuota(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE, ruleChanges);
         }
         if (direct != null) {
@@ -209,8 +217,18 @@ public final class AccountData {
                 }
             }
             if (!content.equals(direct.get("content"))) {
+                hasSettings = true;
                 storeWithinQuota(userId, GLOBAL_SCOPE, DIRECT_TYPE, content);
             }
+        }
+        if (hasSettings && !hasRecord) {
+            storeWithinQuota(
+                    userId,
+                    successorId.toString(),
+                    TAG_TYPE,
+                    tags != null
+                            ? tags.withObjectProperty("content")
+                            : JsonFields.createObject().set("tags", JsonFields.createObject()));
         }
     }
 
