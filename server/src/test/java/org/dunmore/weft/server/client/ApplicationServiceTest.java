@@ -19,11 +19,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.invite.StrippedState;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.config.ApplicationService;
@@ -620,6 +623,31 @@ class ApplicationServiceTest {
         } finally {
             ApiFixture.runOnLoop(() -> wiped.storageAvailable = false);
         }
+    }
+
+    @Test
+    void inviteWithTheIdOfAMessageDoesNotHideThatMessage() throws InterruptedException {
+        joinRemoteUser();
+        takeAcceptedAttempt();
+        String messageId = cy.sendText(roomId, "order").getString("event_id");
+        server.gateway.addInvite(
+                PHONE_ID,
+                new RoomId(new EventId(1, 2, 3, 4)),
+                EventId.parse(messageId),
+                StrippedState.createMemberBody("@mallory:c.test", PHONE_ID, Membership.INVITE));
+        ApiFixture.runOnLoop(server::restartServer);
+        while (!takeAcceptedAttempt()
+                .events
+                .getFirst()
+                .get("event_id")
+                .stringValue()
+                .equals(messageId)) {
+            // The restart can repeat the last transaction.
+        }
+
+        server.pullFrom(remoteServer, roomId);
+
+        assertThat(takeTextsUntil(amal, "last")).contains("order");
     }
 
     private void registerService(ApiFixture fixture, String serviceId) {

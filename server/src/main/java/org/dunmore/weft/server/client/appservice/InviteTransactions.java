@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.appservice;
 import java.util.Collections;
 import java.util.Set;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -19,7 +20,10 @@ final class InviteTransactions {
     private static final int MAX_REMEMBERED_INVITES = 16_384;
 
     private final ServerContext context;
-    private final Set<EventId> acknowledgedIds = Collections.newSetFromMap(new LruMap<>(MAX_REMEMBERED_INVITES));
+    private final Set<InviteKey> acknowledgedKeys = Collections.newSetFromMap(new LruMap<>(MAX_REMEMBERED_INVITES));
+
+    /** A peer can report any event ID, so that alone identifies no invite. */
+    private record InviteKey(RoomId roomId, String userId, EventId eventId) {}
 
     InviteTransactions(ServerContext context) {
         this.context = context;
@@ -30,15 +34,15 @@ final class InviteTransactions {
     }
 
     /** Returns whether the service has this invite already. It arrives again with the room's log. */
-    boolean isAcknowledged(EventId eventId) {
-        return acknowledgedIds.contains(eventId);
+    boolean isAcknowledged(RoomId roomId, String userId, EventId eventId) {
+        return acknowledgedKeys.contains(new InviteKey(roomId, userId, eventId));
     }
 
     private record InviteSource(InviteTransactions transactions, String userId) implements TransactionSource {
         @Override
         public @Nullable Transaction readTransaction() {
             return transactions.context.gateway().getInvites(userId).stream()
-                    .filter(invite -> !transactions.isAcknowledged(invite.eventId()))
+                    .filter(invite -> !transactions.isAcknowledged(invite.roomId(), userId, invite.eventId()))
                     .findFirst()
                     .map(invite -> transactions.createTransaction(userId, invite))
                     .orElse(null);
@@ -51,8 +55,11 @@ final class InviteTransactions {
         // The index makes the ID differ from that of the same event in the log.
         transaction.addIdInput(-1);
         transaction.addIdInput(invite.eventId());
+        transaction.addIdInput(invite.roomId().createEventId());
+        transaction.addIdInput(userId.hashCode());
         transaction.addEvent(invite.roomId(), JsonFields.serializeValue(event));
         transaction.addInvitee(userId);
-        return transaction.setAcknowledgement(() -> acknowledgedIds.add(invite.eventId()));
+        return transaction.setAcknowledgement(
+                () -> acknowledgedKeys.add(new InviteKey(invite.roomId(), userId, invite.eventId())));
     }
 }

@@ -343,12 +343,21 @@ final class RoomTransactions {
             }
         }
 
+        private boolean isAcknowledgedInvite(StoredEvent event) {
+            String userId = event.isAccepted() && event.getType().equals(EventTypes.MEMBER)
+                    ? event.getLocalBody().stateKey()
+                    : null;
+            return userId != null
+                    && invites.isAcknowledged(room.getId(), userId, event.getId())
+                    && room.getState(event.getFrontierAfter()).getMembership(userId) == Membership.INVITE;
+        }
+
         private void addEvent(StoredEvent event) {
             if (view.getExpiredEvents().containsEvent(event)) {
                 replaceExpiredRedaction(event);
                 return;
             }
-            if (invites.isAcknowledged(event.getId())) {
+            if (isAcknowledgedInvite(event)) {
                 return;
             }
             ViewDependencies dependencies = view.createDependencies();
