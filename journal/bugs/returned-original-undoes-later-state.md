@@ -7,4 +7,4 @@
 - **Test.** `ReissuedStateTest`.
 - **Open.** The server cannot sign for another server's user, so such a join, unban or topic stays undone (`laterJoinOfARemoteUserStays`). So does a join that only the returned join rule cancels. Power levels are not sent again (`laterPromotionStays`).
 - **Rejected.** A restore could omit the originals. But they are a part of the backup's log, a late member returns them as well, and the events of the gap, which the operator wants back, cancel later changes in the same way.
-- **Cost.** One or two more events for each such key, and the original's state holds until the recovery ends. Members that got an original before its erasure show its text until the proof is published, about 20 s later.
+- **Cost.** One or two more events for each such key, and the original's state holds until the recovery ends. Members that got an original before its erasure show its text until they get the proof, which is now published without the usual delay.

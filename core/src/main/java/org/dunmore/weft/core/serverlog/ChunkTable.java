@@ -32,6 +32,9 @@ public final class ChunkTable {
     /** Names this run in the versions of overflow rows. It is 0 until the first one. */
     private long writerId;
 
+    /** Where {@link #moveOverflowRows} continues. */
+    private byte @Nullable [] lastExaminedKey;
+
     /** {@code accountFinder} maps a key to the local user or the other server that is charged for its row. */
     public ChunkTable(ReplicatedStore store, Table replicatedTable, Function<byte[], String> accountFinder) {
         this.accountFinder = accountFinder;
@@ -67,14 +70,46 @@ public final class ChunkTable {
         }
     }
 
+    /**
+     * Moves those of the next {@code maxCount} overflow rows into the log for which the quota has space. Returns whether more
+     * rows follow; otherwise the next call starts at the first. Queued messages do not move, because they are numbered.
+     */
+    public boolean moveOverflowRows(int maxCount) {
+        List<byte[]> overflowKeys = store.listKeys(
+                lastExaminedKey == null
+                        ? overflowTable.createKey()
+                        : Arrays.copyOf(lastExaminedKey, lastExaminedKey.length + 1),
+                KeyValueStore.createEndKey(overflowTable.createKey()),
+                maxCount);
+        LogQuota quota = store.getIndex().getQuota();
+        for (byte[] overflowKey : overflowKeys) {
+            byte[] key = removePrefix(overflowKey);
+            byte[] replicatedKey = addPrefix(replicatedTable, key);
+            String account = accountFinder.apply(key);
+            byte[] value = quota.hasSpace(account) ? store.get(overflowKey) : null;
+            if (value != null
+                    && key.length + value.length < LogRecord.MAX_ROW_BYTES
+                    && !ConsumedChunks.isQueuedMessage(replicatedKey)) {
+                quota.chargeWrites(account, () -> store.put(replicatedKey, value));
+                deleteOverflowRow(key);
+            }
+        }
+        lastExaminedKey = overflowKeys.size() < maxCount ? null : overflowKeys.getLast();
+        return lastExaminedKey != null;
+    }
+
     public void deleteRow(byte[] key) {
         store.getIndex()
                 .getQuota()
                 .chargeWrites(accountFinder.apply(key), () -> store.delete(addPrefix(replicatedTable, key)));
         if (store.get(addPrefix(overflowTable, key)) != null) {
-            store.delete(addPrefix(overflowTable, key));
-            new ConsumedChunks(store).removeOverflowRow(addPrefix(replicatedTable, key));
+            deleteOverflowRow(key);
         }
+    }
+
+    private void deleteOverflowRow(byte[] key) {
+        store.delete(addPrefix(overflowTable, key));
+        new ConsumedChunks(store).removeOverflowRow(addPrefix(replicatedTable, key));
     }
 
     /** Returns the first {@code maxCount} keys, ascending, that start with {@code prefix} and are greater than {@code previousKey}. */

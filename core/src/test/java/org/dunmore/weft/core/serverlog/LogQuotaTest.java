@@ -10,7 +10,6 @@ import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shares of a log of 256 MiB, at their real sizes. All rows share one array. */
 class LogQuotaTest {
@@ -71,19 +70,25 @@ class LogQuotaTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing moves an overflow row into the log", withExceptions = AssertionError.class)
     void overflowedBackupKeyEntersTheLogWhenTheQuotaGrows() {
         byte[] key = putRows(openTable(Table.BACKUP_KEYS), 'a', 193 * ROWS_PER_MIB);
+        moveOverflowRows();
         if (isLogged(Table.BACKUP_KEYS, key) || !store.getIndex().getQuota().updateQuota(600L << 20)) {
             throw new IllegalStateException("the key has not overflowed, or the quota has not grown");
         }
 
         store = openStore();
-        putRows(openTable(Table.BACKUP_KEYS), 'a', 1);
+        moveOverflowRows();
 
+        assertThat(store.listKeys(Table.BACKUP_KEY_OVERFLOW.createKey())).isEmpty();
         assertThat(isLogged(Table.BACKUP_KEYS, key))
                 .as("the overflowed key is in the log")
                 .isTrue();
+    }
+
+    private void moveOverflowRows() {
+        ChunkTable table = openTable(Table.BACKUP_KEYS);
+        while (table.moveOverflowRows(4)) {}
     }
 
     /** Returns the key of the last row. */

@@ -30,6 +30,7 @@ import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.pull.PullTarget;
 import org.dunmore.weft.federation.pull.Pulls;
+import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
@@ -353,7 +354,10 @@ public final class Eraser {
             }
             int delayMillis = REPUBLICATION_DELAY_MILLIS / 2
                     + Math.floorMod(context.identity().certificate().key().hashCode(), REPUBLICATION_DELAY_MILLIS);
-            return new ProofPublisher.Request(erased, requestedIds.remove(erased.getId()) ? 0 : delayMillis, null);
+            // No other server knows that a reissued event is to be erased.
+            boolean isUrgent = requestedIds.remove(erased.getId())
+                    || EventReissuer.findCopyId(context.store(), room, erased.getId()) != null;
+            return new ProofPublisher.Request(erased, isUrgent ? 0 : delayMillis, null);
         }
 
         @Override

@@ -38,6 +38,9 @@ public final class EventReissuer {
     private final CanceledEvents canceledEvents;
     private final PendingRestrictions restrictions;
 
+    /** The local users whose joins precede all waiting events. */
+    private final List<String> joinedSenders;
+
     /** Retention has hidden the events up to this one. Null once it is passed, or if it does not wait. */
     private @Nullable EventId lastExpiredId;
 
@@ -47,9 +50,14 @@ public final class EventReissuer {
 
     /** {@code restrictingEvents} are all accepted state events and redactions that wait for the room. */
     EventReissuer(
-            NodeContext context, Room room, List<SalvagedEvent> restrictingEvents, @Nullable EventId lastExpiredId) {
+            NodeContext context,
+            Room room,
+            List<SalvagedEvent> restrictingEvents,
+            List<String> joinedSenders,
+            @Nullable EventId lastExpiredId) {
         this.context = context;
         this.room = room;
+        this.joinedSenders = joinedSenders;
         canceledEvents = new CanceledEvents(room, restrictingEvents, context.getServerName());
         restrictions = canceledEvents.getRestrictions();
         this.lastExpiredId = lastExpiredId;
@@ -135,8 +143,10 @@ public final class EventReissuer {
         boolean isCanceled = canceledEvents.containsEvent(event.id());
         StoredEvent copy = null;
         if (isLocal && !isHidden && !isCanceled) {
-            if (salvaged.isAccepted()
-                    && !(body.type().equals(EventTypes.MEMBER) && body.sender().equals(body.stateKey()))) {
+            if (body.type().equals(EventTypes.JOIN_RULES)) {
+                joinedSenders.forEach(this::repeatDestroyedJoin);
+            }
+            if (salvaged.isAccepted() && provesJoin(body)) {
                 repeatDestroyedJoin(body.sender());
             }
             copy = mayReplaceState(salvaged) ? authorCopy(body) : null;
@@ -154,6 +164,11 @@ public final class EventReissuer {
             context.store().put(key, leave.getId().toBytes());
         }
         return abandoned;
+    }
+
+    /** Returns whether an accepted event with {@code body} shows that its sender was joined. */
+    static boolean provesJoin(EventBody body) {
+        return !(body.type().equals(EventTypes.MEMBER) && body.sender().equals(body.stateKey()));
     }
 
     /** Call it for an accepted event of {@code userId}, which proves a join. A leave in the room may be later than that. */

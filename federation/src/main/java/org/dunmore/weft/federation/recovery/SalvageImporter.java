@@ -190,7 +190,12 @@ public final class SalvageImporter {
             if (isGapFinal(room, progress.pass)) {
                 return createPass(
                         room.getId(),
-                        new EventReissuer(context, room, progress.pass.restrictingEvents, progress.pass.lastExpiredId));
+                        new EventReissuer(
+                                context,
+                                room,
+                                progress.pass.restrictingEvents,
+                                progress.pass.listJoinedSenders(),
+                                progress.pass.lastExpiredId));
             }
         }
         return null;

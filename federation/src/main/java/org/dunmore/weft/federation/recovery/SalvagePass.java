@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -35,6 +37,9 @@ final class SalvagePass {
 
     /** The servers of the senders and members that the remaining events name. */
     final Set<String> namedServers = new HashSet<>();
+
+    /** For each local sender of a remaining accepted event, whether the first one proves an earlier join. */
+    private final Map<String, Boolean> provesJoinBySender = new LinkedHashMap<>();
 
     int remainingCount;
 
@@ -85,6 +90,14 @@ final class SalvagePass {
         restrictions = new PendingRestrictions(context.getServerName());
         abandonedRestrictions = new AbandonedRestrictions(context.getServerName());
         expiry = SalvagedExpiry.findExpiry(context.store(), roomId);
+    }
+
+    /** Returns the local users who were joined before their first remaining event. */
+    List<String> listJoinedSenders() {
+        return provesJoinBySender.entrySet().stream()
+                .filter(Map.Entry::getValue)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Returns whether work remains. */
@@ -195,6 +208,9 @@ final class SalvagePass {
         lackedRoom |= room == null;
         if (salvaged.isAccepted()) {
             restrictions.addEvent(body, room);
+            if (Identifiers.isUserOfServer(body.sender(), context.getServerName())) {
+                provesJoinBySender.putIfAbsent(body.sender(), EventReissuer.provesJoin(body));
+            }
             if (body.isState() || body.type().equals(EventTypes.REDACTION)) {
                 restrictingEvents.add(salvaged);
             }

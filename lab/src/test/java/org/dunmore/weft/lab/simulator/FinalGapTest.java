@@ -33,6 +33,7 @@ class FinalGapTest {
     private final SimulatedServer server = simulation.getServer(0);
     private final Fixture fixture;
     private final SimulatedUser member;
+    private int destroyedPosition = SEGMENT_LENGTH;
 
     FinalGapTest() {
         List<SimulatedServer> archives = simulation.selectServers(2, 3);
@@ -67,13 +68,7 @@ class FinalGapTest {
 
     @Test
     void messagesOfAUserWithADestroyedJoinAndOfOtherServersStayReadable() {
-        SimulatedUser latecomer = server.getUser("latecomer");
-        simulation.awaitResult(latecomer.joinRoom(fixture.roomId()));
-        fillDestroyedSegment();
-        SimulatedUser creator = fixture.getUser(0);
-        simulation.awaitResult(creator.sendEvents(
-                fixture.roomId(),
-                List.of(creator.createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"invite\"}"))));
+        SimulatedUser latecomer = joinPrivateRoomInDestroyedSegment();
         EventId localId = sendText(latecomer, "local");
         fixture.awaitEvent(1, localId);
         EventId remoteId = sendText(fixture.getUser(1), "remote");
@@ -104,6 +99,15 @@ class FinalGapTest {
     @Test
     @ExpectedToFail(value = "no intact event names the inviter", withExceptions = AssertionError.class)
     void messageOfAUserWithADestroyedInviteIsSentAgain() {
+        sendText(joinPrivateRoomInDestroyedSegment(), "local");
+
+        rebuildWithFinalGap();
+
+        assertThat(listTexts()).contains("local");
+    }
+
+    @Test
+    void messageOfAUserWhoseDestroyedJoinPrecedesAStricterJoinRuleIsSentAgain() {
         SimulatedUser latecomer = server.getUser("latecomer");
         simulation.awaitResult(fixture.getUser(0).setMembership(fixture.roomId(), latecomer, "invite"));
         simulation.awaitResult(latecomer.joinRoom(fixture.roomId()));
@@ -216,13 +220,25 @@ class FinalGapTest {
         assertThat(listTexts()).contains("recent").doesNotContain("expired");
     }
 
+    private SimulatedUser joinPrivateRoomInDestroyedSegment() {
+        fixture.setJoinRule("invite");
+        fillDestroyedSegment();
+        destroyedPosition += SEGMENT_LENGTH;
+        SimulatedUser latecomer = server.getUser("latecomer");
+        simulation.awaitResult(fixture.getUser(0).setMembership(fixture.roomId(), latecomer, "invite"));
+        simulation.awaitResult(latecomer.joinRoom(fixture.roomId()));
+        fillDestroyedSegment();
+        return latecomer;
+    }
+
     private void fillDestroyedSegment() {
-        fixture.sendMessages(0, 2 * SEGMENT_LENGTH - fixture.getRoom(0).getLength());
+        fixture.sendMessages(
+                0, destroyedPosition + SEGMENT_LENGTH - fixture.getRoom(0).getLength());
     }
 
     private void rebuildWithFinalGap() {
         fixture.getServer(1).kill();
-        getDisk().delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), SEGMENT_LENGTH));
+        getDisk().delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), destroyedPosition));
         simulation.awaitResult(fixture.getUser(0).createRoom("invite"));
         fixture.restartServer(0, SalvageTest::rebuildStore);
         simulation.runFor(5000);

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -14,6 +15,7 @@ import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.serverlog.ChunkTable;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.LruMap;
@@ -29,6 +31,9 @@ import tools.jackson.databind.JsonNode;
  */
 final class BackupKeys {
     private static final int MAX_CACHED_BACKUPS = 16_384;
+    private static final int MOVED_ROWS_PER_SLICE = 64;
+    private static final long MOVE_SLICE_INTERVAL_MILLIS = 100;
+    private static final long MOVE_PASS_INTERVAL_MILLIS = 600_000;
 
     /** The order of the Matrix specification, best first. */
     private static final Comparator<JsonNode> KEY_ORDER = Comparator.<JsonNode, Boolean>comparing(
@@ -67,6 +72,21 @@ final class BackupKeys {
                 Table.BACKUP_KEYS,
                 key -> Backup.read(new ByteReader(key)).userId());
         rows.addReturnListener(key -> scans.remove(Backup.read(new ByteReader(key))));
+        scheduleMove(MOVE_PASS_INTERVAL_MILLIS);
+    }
+
+    private void scheduleMove(long delayMillis) {
+        var _ = context.eventLoop().schedule(this::moveOverflowRows, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** A moved row is a new write, which would replace a deletion that has yet to return. */
+    private void moveOverflowRows() {
+        ServerLogGate log = context.gateway().getServerLog();
+        boolean hasMoreRows = context.commitGate().isStorageAvailable()
+                && !log.mayLackRows()
+                && !log.mayBeRolledBack()
+                && rows.moveOverflowRows(MOVED_ROWS_PER_SLICE);
+        scheduleMove(hasMoreRows ? MOVE_SLICE_INTERVAL_MILLIS : MOVE_PASS_INTERVAL_MILLIS);
     }
 
     /** Reads the keys in slices, unless their summary is cached. */
