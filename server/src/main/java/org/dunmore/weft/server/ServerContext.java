@@ -7,6 +7,7 @@ import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.feed.ChangeFeed;
+import org.dunmore.weft.server.http.FairScheduler;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.PollInterval;
 
@@ -21,7 +22,8 @@ public record ServerContext(
         RoomGateway gateway,
         TimeSource time,
         CommitGate commitGate,
-        ChangeFeed feed) {
+        ChangeFeed feed,
+        FairScheduler backgroundTasks) {
     /** Starts the change feed. Call it before the server receives any event. */
     public ServerContext(
             ServerConfig config,
@@ -43,6 +45,7 @@ public record ServerContext(
                 gateway,
                 time,
                 commitGate,
-                new ChangeFeed(store, rooms, eventLoop, commitGate));
+                new ChangeFeed(store, rooms, eventLoop, commitGate),
+                new FairScheduler(eventLoop, FairScheduler.SLICE_NANOS, _ -> 0));
     }
 }

@@ -243,7 +243,7 @@ public final class Request {
         bodySink = sink;
     }
 
-    void setExecutor(Executor newExecutor) {
+    public void setExecutor(Executor newExecutor) {
         executor = newExecutor;
     }
 

@@ -70,6 +70,7 @@ final class ApiFixture implements TimeSource, CommitGate {
     List<String> pushGateways = List.of();
     List<ApplicationService> applicationServices = List.of();
     RoomRegistry rooms;
+    ServerContext context;
     ClientApi api;
 
     final ServerIdentity identity;
@@ -122,6 +123,16 @@ final class ApiFixture implements TimeSource, CommitGate {
         EVENT_LOOP.schedule(() -> {}, delayMillis, TimeUnit.MILLISECONDS).syncUninterruptibly();
     }
 
+    /** Waits until no background task is queued. A slow machine delays them beyond their timers. */
+    void awaitBackgroundTasks() {
+        while (submitToLoop(() -> CompletableFuture.completedFuture(
+                                context.backgroundTasks().getTaskCount()))
+                        .join()
+                > 0) {
+            awaitScheduledTasks(5);
+        }
+    }
+
     /** Discards everything but the store. */
     void restartServer(ServerConfig.Registration registration, boolean rateLimit) {
         Path unusedPath = Path.of("unused");
@@ -144,7 +155,7 @@ final class ApiFixture implements TimeSource, CommitGate {
         gateway.replicatedStore = new ReplicatedStore(
                 meteredStore, identity, DataLoss.isStoredSinceUpgrade(store), new Random()::nextLong);
         gateway.observeRooms(rooms);
-        api = new ClientApi(new ServerContext(
+        context = new ServerContext(
                 config,
                 serverName,
                 EVENT_LOOP,
@@ -153,7 +164,8 @@ final class ApiFixture implements TimeSource, CommitGate {
                 rooms,
                 gateway,
                 this,
-                createCommitGate(rooms)));
+                createCommitGate(rooms));
+        api = new ClientApi(context);
         LogInbox.mergeRecords(gateway.replicatedStore);
     }
 
@@ -303,7 +315,9 @@ final class ApiFixture implements TimeSource, CommitGate {
             }
             return submitToLoop(() -> {
                 CompletableFuture<Response> response = new CompletableFuture<>();
-                api.getRouter().routeRequest(new Request(head, body, clientAddress), response::complete);
+                Request request = new Request(head, body, clientAddress);
+                request.setExecutor(EVENT_LOOP);
+                api.getRouter().routeRequest(request, response::complete);
                 return response.thenApply(Reply::read);
             });
         }

@@ -87,6 +87,7 @@ final class FakeFederation {
     void runBackgroundWork() {
         exchangeEvents();
         ApiFixture.awaitScheduledTasks(600);
+        servers.forEach(ApiFixture::awaitBackgroundTasks);
         exchangeEvents();
     }
 

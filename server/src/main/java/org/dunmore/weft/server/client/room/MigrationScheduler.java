@@ -141,8 +141,14 @@ final class MigrationScheduler {
 
     private void scheduleCheck(RoomId roomId, long delayMillis) {
         if (uncheckedRoomIds.add(roomId)) {
-            var _ = context.eventLoop().schedule(() -> checkTombstones(roomId), delayMillis, TimeUnit.MILLISECONDS);
+            var _ = context.eventLoop()
+                    .schedule(() -> queueTask(() -> checkTombstones(roomId)), delayMillis, TimeUnit.MILLISECONDS);
         }
+    }
+
+    /** At a start, every upgraded room is due at once. */
+    private void queueTask(Runnable task) {
+        context.backgroundTasks().appendTask(MigrationScheduler.class.getName(), task);
     }
 
     private void checkTombstones(RoomId roomId) {
@@ -212,7 +218,7 @@ final class MigrationScheduler {
             isRunRequested = true;
             if (!isBusy) {
                 isBusy = true;
-                context.eventLoop().execute(this::startRun);
+                queueTask(this::startRun);
             }
         }
 
@@ -228,9 +234,12 @@ final class MigrationScheduler {
             }
             CompletableFuture<Void> run = nextRun;
             nextRun = new CompletableFuture<>();
-            var _ = services.rooms()
-                    .prepareRoom(roomId)
-                    .thenCompose(this::migrateRoom)
+            CompletableFuture<Room> preparation = services.rooms().prepareRoom(roomId);
+            // One task can end the recovery of all rooms.
+            var _ = preparation
+                    .thenComposeAsync(
+                            this::migrateRoom,
+                            preparation.isDone() ? Runnable::run : MigrationScheduler.this::queueTask)
                     .whenComplete((_, failure) -> {
                         finishRun(failure);
                         run.complete(null);

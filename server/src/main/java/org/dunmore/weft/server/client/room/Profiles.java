@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
+import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -40,6 +42,7 @@ public final class Profiles {
     private static final int MAX_DISPLAY_NAME_BYTES = 256;
     private static final Pattern MEDIA_URI = Pattern.compile("mxc://[\\w.:\\[\\]-]{1,255}/[\\w-]{1,255}");
 
+    private final ServerContext context;
     private final RoomAccess rooms;
     private final Accounts accounts;
     private final RemoteQueries queries;
@@ -52,6 +55,7 @@ public final class Profiles {
     private final Map<String, List<ObjectNode>> unmergedProfilesByUser = new HashMap<>();
 
     public Profiles(ServerContext context, RoomAccess rooms, Accounts accounts, RemoteQueries queries) {
+        this.context = context;
         this.rooms = rooms;
         this.accounts = accounts;
         this.queries = queries;
@@ -180,21 +184,32 @@ public final class Profiles {
         String field = request.getPathParameter("field");
         ObjectNode profile = getLocalProfile(userId).deepCopy().without(field).setAll(values.retain(field));
         List<Room> joinedRooms = rooms.listJoinedRooms(userId);
-        if (!profile.equals(getLocalProfile(userId))) {
+        boolean isChanged = !profile.equals(getLocalProfile(userId));
+        if (isChanged) {
             routes.admitBulkEvents(session, joinedRooms.size());
             updates.recordChangeForFormerRooms(userId);
         }
         edits.recordEdits(List.of(field), userId);
         profiles.put(profile, userId);
-        List<Room> outdatedRooms = joinedRooms.stream()
-                .filter(room -> isOutdated(room, userId, profile))
-                .toList();
+        if (isChanged) {
+            return propagateProfile(userId, joinedRooms, request.getExecutor());
+        }
+        List<Room> outdatedRooms = new ArrayList<>();
+        return SlicedLoop.runActions(context, joinedRooms, room -> {
+                    if (room.equals(context.rooms().findRoom(room.getId())) && isOutdated(room, userId, profile)) {
+                        outdatedRooms.add(room);
+                    }
+                })
+                .thenCompose(_ -> propagateProfile(userId, outdatedRooms, request.getExecutor()));
+    }
+
+    private CompletableFuture<Response> propagateProfile(String userId, List<Room> outdatedRooms, Executor executor) {
         updates.recordChange(userId, outdatedRooms);
         if (outdatedRooms.isEmpty()) {
             return CompletableFuture.completedFuture(Response.EMPTY_OBJECT);
         }
         Propagation propagation = propagationsByUser.computeIfAbsent(userId, Propagation::new);
-        propagation.addRooms(outdatedRooms, request.getExecutor());
+        propagation.addRooms(outdatedRooms, executor);
         return propagation.response;
     }
 
