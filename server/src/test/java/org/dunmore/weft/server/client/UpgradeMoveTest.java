@@ -133,6 +133,22 @@ class UpgradeMoveTest extends UpgradeFixture {
     }
 
     @Test
+    void deferredSettingsReachTheLastRoomForTheUpgraderAndAFormerMember() {
+        List<ApiFixture.User> users = List.of(creator, member);
+        users.forEach(user -> user.put("/user/" + user.id + "/rooms/" + roomId + "/tags/m.favourite", "{}")
+                .assertOk());
+        west.gateway.mayLackRows = true;
+        String lastId = upgradeAndMove(upgradeAndMove(roomId));
+        member.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        federation.awaitQuiescence();
+
+        completeServerLog(west);
+
+        federation.awaitAssertions(() -> users.forEach(user ->
+                user.get("/user/" + user.id + "/rooms/" + lastId + "/tags").assertBody("{'tags':{'m.favourite':{}}}")));
+    }
+
+    @Test
     void aliasReturnsFromAnUpgradeThatADataLossHasRemoved() {
         creator.put("/directory/room/#camp:a.test", "{'room_id':'%s'}".formatted(roomId))
                 .assertOk();

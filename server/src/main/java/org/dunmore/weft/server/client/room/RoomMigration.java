@@ -114,7 +114,7 @@ final class RoomMigration {
     CompletableFuture<Void> copySnapshot() {
         Room successor = findSuccessor();
         if (successor == null
-                || !UpgradeLinks.isPredecessor(room, successor)
+                || !links.isPredecessor(room, successor)
                 || isFinished(SNAPSHOT_STEP)
                 || !isLocalMember(successor, tombstone.getSender())) {
             return CompletableFuture.completedFuture(null);
@@ -132,7 +132,7 @@ final class RoomMigration {
         Collections.rotate(userIds, attemptCount);
         userIds.sort(Comparator.comparing(userId ->
                 services.memberships().findRemoteInvite(userId, successorId).isEmpty()));
-        return SlicedLoop.runSteps(context, userIds, this::moveMember);
+        return SlicedLoop.runSteps(context, userIds, this::moveMember).thenCompose(_ -> finishMovesOfFormerMembers());
     }
 
     private CompletableFuture<Void> moveMember(String userId) {
@@ -162,10 +162,14 @@ final class RoomMigration {
                                 .isPresent();
     }
 
-    /** A server that lacks the room which two concurrent upgrades replace relies on the remaining room's invites. */
+    /**
+     * A server that lacks the room which two concurrent upgrades replace relies on the remaining room's invites. Any server can forge
+     * those, so they move no user who has entered this migration's room by a move.
+     */
     private boolean isDestination(Room successor, String userId) {
         return links.isReplacement(room, successor)
-                || streamInvitesFromRoom(successor, userId).findAny().isPresent();
+                || (!wasMoved(room, userId)
+                        && streamInvitesFromRoom(successor, userId).findAny().isPresent());
     }
 
     /** Returns the copied invites of {@code userId} whose authors took this migration's room for a source of {@code successor}. */
@@ -200,8 +204,11 @@ final class RoomMigration {
                         .getRecovery()
                         .isAuthoredSinceStart(
                                 successor,
-                                org.dunmore.weft.core.view.Memberships.findFirstJoin(member)
-                                        .getPosition())
+                                // Of a new room's events, only the create event is recorded as authored.
+                                successor.getEvent(0).getSender().equals(userId)
+                                        ? 0
+                                        : org.dunmore.weft.core.view.Memberships.findFirstJoin(member)
+                                                .getPosition())
                 && StateWrite.findAdmission(member).getReplacedEvent() == null;
         if (!RoomAccess.isJoined(successor, userId) && (isFirstMove || hasCopiedInvite(userId))) {
             ObjectNode content = services.createMovedJoin(links, room, userId);
@@ -214,22 +221,52 @@ final class RoomMigration {
         if (!isFinished(userId) && (isFirstMove || hasJoinedSinceStart)) {
             markFinished(SETTINGS_DUE_STEP + userId);
         }
-        if (!mayLackRows()) {
-            boolean isDue = isFinished(SETTINGS_DUE_STEP + userId);
-            if (!isFinished(userId) && (isDue || hasRecordedMove(successor, userId))) {
-                services.settings().copyRoomSettings(userId, room.getId(), successorId, !isDue);
-            }
-            markFinished(userId);
+        finishMove(successor, userId);
+    }
+
+    /** The settings also follow the later moves, which can have finished first. */
+    private void finishMove(Room successor, String userId) {
+        if (mayLackRows() || isFinished(userId)) {
+            return;
         }
+        boolean isDue = isFinished(SETTINGS_DUE_STEP + userId);
+        if (isDue || hasRecordedMove(successor, userId)) {
+            services.settings().copyRoomSettings(userId, room.getId(), successorId, !isDue);
+            links.listReachableRooms(successor).stream()
+                    .skip(1)
+                    .filter(later -> RoomAccess.isJoined(later, userId))
+                    .forEach(later -> services.settings().copyRoomSettings(userId, successorId, later.getId(), !isDue));
+        }
+        markFinished(userId);
+    }
+
+    /** Copies the settings of the users who have left the old room while those waited for the server log. */
+    private CompletableFuture<Void> finishMovesOfFormerMembers() {
+        Room successor = findSuccessor();
+        if (successor == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<String> userIds = room
+                .getCurrentState()
+                .listEvents(event -> event.getMembership() == Membership.LEAVE
+                        && Identifiers.isUserOfServer(event.getStateKey(), context.serverName()))
+                .stream()
+                .map(StateEvent::getStateKey)
+                .filter(userId -> !isFinished(userId)
+                        && (isFinished(SETTINGS_DUE_STEP + userId) || hasRecordedMove(successor, userId)))
+                .toList();
+        return SlicedLoop.runActions(context, userIds, userId -> finishMove(successor, userId));
     }
 
     /** Returns whether a release that records the copy of the settings has joined {@code userId}. Release 0.4.0 keeps no record. */
     private static boolean hasRecordedMove(Room successor, String userId) {
         return RoomAccess.isJoined(successor, userId)
-                && (successor.getStateGraph().getRoomVersion() == RoomVersion.WEFT_3
-                        || successor.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).stream()
-                                .anyMatch(event ->
-                                        StateWrite.isOwnMembership(event) && RoomMoves.isMove(successor, event)));
+                && (successor.getStateGraph().getRoomVersion() == RoomVersion.WEFT_3 || wasMoved(successor, userId));
+    }
+
+    private static boolean wasMoved(Room entered, String userId) {
+        return entered.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).stream()
+                .anyMatch(event -> StateWrite.isOwnMembership(event) && RoomMoves.isMove(entered, event));
     }
 
     private boolean mayLackRows() {
@@ -321,7 +358,7 @@ final class RoomMigration {
             return CompletableFuture.completedFuture(null);
         }
         // Only the predecessor's own tombstones make two upgrades concurrent.
-        return (UpgradeLinks.isPredecessor(room, successor)
+        return (links.isPredecessor(room, successor)
                         ? redirectRoom(lastRoom.getId(), null, remainingId)
                         : CompletableFuture.<Void>completedFuture(null))
                 .thenCompose(_ -> redirectRoom(room.getId(), successorId, remainingId));

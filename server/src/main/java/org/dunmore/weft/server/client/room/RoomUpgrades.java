@@ -249,6 +249,10 @@ public final class RoomUpgrades {
                         UpgradeLinks.REPLACEMENT_ROOM,
                         requireVersion(existingId, version).toString()));
             }
+            if (links.isAtChainLimit(room)) {
+                throw MatrixException.createForbiddenError("the room has " + UpgradeLinks.MAX_LINK_COUNT
+                        + " predecessors, so servers would follow no further upgrade");
+            }
             if (scheduler.awaitsRecovery(room.getId())) {
                 throw ClientErrors.createCatchingUpError(
                         "events", "upgrade the room once it has been compared with another member");

@@ -53,6 +53,10 @@ final class UpgradeGraph {
 
     /** Fails if no tombstone of its predecessor names {@code target}. */
     static List<Node> listNodes(UpgradeLinks links, Room target) {
+        return links.readWithCache(() -> computeNodes(links, target));
+    }
+
+    private static List<Node> computeNodes(UpgradeLinks links, Room target) {
         Map<Room, @Nullable Room> successors = new HashMap<>();
         successors.put(target, null);
         List<Room> rooms = new ArrayList<>();
@@ -80,7 +84,7 @@ final class UpgradeGraph {
         List<Room> replacements = successor == null
                 ? List.of()
                 : links.listSuccessors(room).stream()
-                        .filter(other -> rooms.contains(other) && UpgradeLinks.isPredecessor(room, other))
+                        .filter(other -> rooms.contains(other) && links.isPredecessor(room, other))
                         .toList();
         int snapshotFrontier = successor != null && replacements.contains(successor)
                 ? links.getSnapshotFrontier(room, successor)

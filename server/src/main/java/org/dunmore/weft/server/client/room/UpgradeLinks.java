@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import static org.dunmore.weft.core.view.RoomMoves.findPredecessorId;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -24,6 +24,7 @@ import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RoomMoves;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.server.ServerContext;
@@ -57,6 +58,11 @@ final class UpgradeLinks {
     /** The results of {@link #findEntitledSubstitute} that skip an event, as indexes of state events, or -1. */
     private final Map<SubstituteKey, Integer> entitledSubstituteIndexes = new HashMap<>();
 
+    private final Map<RoomId, Optional<RoomId>> predecessorIds = new HashMap<>();
+
+    /** Null outside {@link #readWithCache}. */
+    private @Nullable Map<Room, List<Tombstone>> tombstonesByRoom;
+
     private record SubstituteKey(int roomNumber, EventId eventId) {}
 
     record Tombstone(StateEvent event, RoomId successorId) {}
@@ -65,6 +71,7 @@ final class UpgradeLinks {
         rooms = context.rooms();
         followedLinks = new ReplicatedTable(context, Table.UPGRADE_LINKS);
         this.views = views;
+        rooms.addDeletionListener(room -> predecessorIds.remove(room.getId()));
     }
 
     RoomView getView(Room room) {
@@ -252,11 +259,17 @@ final class UpgradeLinks {
 
     /**
      * Returns the tombstones of the upgrades that are in force, which are several only if they are concurrent. It omits the canceled and the
-     * withdrawn ones, and those of a room that was already replaced. It is empty if the room is not replaced.
+     * withdrawn ones, and those of a room that was already replaced. It is empty if the room is not replaced, or {@linkplain #isAtChainLimit cannot be}.
      */
     List<Tombstone> listTombstones(Room room) {
+        return tombstonesByRoom == null
+                ? computeTombstones(room)
+                : tombstonesByRoom.computeIfAbsent(room, this::computeTombstones);
+    }
+
+    private List<Tombstone> computeTombstones(Room room) {
         Tombstone current = findTombstone(room, room.getCurrentFrontier());
-        if (current == null) {
+        if (current == null || isAtChainLimit(room)) {
             return List.of();
         }
         WriteValidity validity = new WriteValidity(views.apply(room));
@@ -373,6 +386,27 @@ final class UpgradeLinks {
         return reached;
     }
 
+    /** Returns whether {@code room} has too many predecessors for an upgrade. Unlike tombstones, those cannot arrive in any order. */
+    boolean isAtChainLimit(Room room) {
+        return listPredecessorIds(room).size() >= MAX_LINK_COUNT;
+    }
+
+    private @Nullable RoomId findPredecessorId(Room room) {
+        return predecessorIds
+                .computeIfAbsent(room.getId(), _ -> Optional.ofNullable(RoomMoves.findPredecessorId(room)))
+                .orElse(null);
+    }
+
+    /** Runs {@code reader}, which changes no room, and computes each room's tombstones only once for it. */
+    <T> T readWithCache(Supplier<T> reader) {
+        tombstonesByRoom = new HashMap<>();
+        try {
+            return reader.get();
+        } finally {
+            tombstonesByRoom = null;
+        }
+    }
+
     /** Returns the predecessors that the create events claim, nearest first, as far as this server holds them. */
     List<RoomId> listPredecessorIds(Room room) {
         List<RoomId> roomIds = new ArrayList<>();
@@ -460,7 +494,7 @@ final class UpgradeLinks {
                 .toList();
     }
 
-    static boolean isPredecessor(Room room, Room successor) {
+    boolean isPredecessor(Room room, Room successor) {
         return room.getId().equals(findPredecessorId(successor));
     }
 
