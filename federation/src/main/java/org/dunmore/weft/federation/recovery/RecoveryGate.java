@@ -17,7 +17,7 @@ public interface RecoveryGate {
     /** Like {@link #isServing}, but false under pending restrictions: the server must not act by itself on an outdated state. */
     boolean isReady(@Nullable RoomId roomId);
 
-    /** Returns whether this server knows of a data loss and has not yet found {@code roomId} to be complete. */
+    /** Returns whether this server knows of a data loss and has not yet found {@code roomId} to be complete, by a member or by the server log. */
     boolean isRecovering(RoomId roomId);
 
     /** Returns whether a peer has proved that {@code roomId} has lost events, which have not all returned. */

@@ -136,6 +136,7 @@ public final class RoomRecovery implements RecoveryGate {
     private BooleanSupplier serverLogReturning = () -> false;
     private BooleanSupplier serverLogIncomplete = () -> false;
     private Predicate<Peer> mayHoldEvents = _ -> true;
+    private Predicate<RoomId> awaitsServerLog = _ -> false;
     private Runnable lossListener = () -> {};
     private boolean recovering;
     private boolean lossSuspected;
@@ -263,7 +264,9 @@ public final class RoomRecovery implements RecoveryGate {
         return recovering
                 && (completeness.isUncompared(roomId)
                         || completeness.isIncomplete(roomId)
-                        || (context.rooms().findRoom(roomId) == null && awaitsPeerComparison()));
+                        || (context.rooms().findRoom(roomId) == null
+                                ? awaitsPeerComparison()
+                                : !authoredEvents.containsCreateEvent(roomId) && awaitsServerLog.test(roomId)));
     }
 
     @Override
@@ -362,6 +365,11 @@ public final class RoomRecovery implements RecoveryGate {
     /** Sets the test for the servers that may hold lost events. The others are compared too, but delay nothing. */
     public void setHolderPredicate(Predicate<Peer> predicate) {
         mayHoldEvents = predicate;
+    }
+
+    /** Sets the test for the held rooms of which the server log may still return events. */
+    public void setArchivedRoomPredicate(Predicate<RoomId> predicate) {
+        awaitsServerLog = predicate;
     }
 
     /** Sets the callback for each change of {@link #findLossId} or {@link #hasTimedOut} that no timer causes. */

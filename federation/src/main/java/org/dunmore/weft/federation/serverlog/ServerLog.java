@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.serverlog.LogRecord;
@@ -68,6 +69,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private final RoomRecovery recovery;
     private final Map<Peer, Replica> replicas = new LinkedHashMap<>();
     private final Set<RecordId> deferredIds = new HashSet<>();
+
+    /** The rooms of which this run has imported a chunk. */
+    private final Set<RoomId> returnedRoomIds = new HashSet<>();
+
     private final Alarm deferralAlarm;
     private final ReplicaRoster roster;
     private final LogCompleteness completeness;
@@ -143,6 +148,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         store.getIndex().setChangeListener(this::handleChange);
         recovery.setServerLogPredicates(this::isReturning, this::mayRowsReturn);
         recovery.setHolderPredicate(peer -> roomServers.mayContainName(peer.getName()) || mayLackRows());
+        recovery.setArchivedRoomPredicate(this::mayLackChunks);
         recovery.setLossListener(alarm::wakeNow);
         store.setLossPredicate(() -> recovery.isLossSuspected() && !isVerified());
         archive.startArchiving();
@@ -298,7 +304,17 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                         .anyMatch(peer -> peer != null && peer.isConnected());
     }
 
+    /** A prefix of a room can have members that have left since, so a returned chunk also shows that the log holds the room. */
+    private boolean mayLackChunks(RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        return room != null
+                && mayLackRows()
+                && (returnedRoomIds.contains(roomId)
+                        || room.getServers().getJoinedServers().stream().allMatch(context.getServerName()::equals));
+    }
+
     private void detectReturnedEvents(RoomId roomId) {
+        returnedRoomIds.add(roomId);
         recovery.detectReturnedEvents(lastSource, roomId);
     }
 

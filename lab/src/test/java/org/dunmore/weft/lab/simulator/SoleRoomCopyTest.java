@@ -23,6 +23,42 @@ class SoleRoomCopyTest {
         simulation.enableServerLogs();
     }
 
+    /** Background tasks write into a room unless it is recovering, and would so fork it at its prefix. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prefixOfARoomIsRecoveringUntilTheLogHasReturnedTheRest(boolean isWiped) {
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        simulation.runFor(30_000);
+        owner.awaitReplication(60_000);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        fixture.getServer(1).kill();
+        EventId messageId = fixture.sendMessage(0);
+        simulation.runFor(30_000);
+        fixture.getServer(2).kill();
+        server.kill();
+        if (isWiped) {
+            server.wipeDisk();
+        } else {
+            server.restoreBackup(backup);
+        }
+
+        fixture.getServer(1).start();
+        server.start();
+        simulation.runFor(120_000);
+
+        assertThat(server.getNode().getRooms().findRoom(fixture.roomId())).isNotNull();
+        assertThat(fixture.hasEvent(0, messageId)).isFalse();
+        assertThat(server.getNode().getRecovery().isRecovering(fixture.roomId()))
+                .isTrue();
+        fixture.sendMessage(0);
+        fixture.getServer(2).start();
+        simulation.runUntil(
+                () -> !server.getNode().getRecovery().isRecovering(fixture.roomId()),
+                600_000,
+                () -> "the room is still recovering");
+        assertThat(fixture.hasEvent(0, messageId)).isTrue();
+    }
+
     @Test
     void roomWhoseOtherServerIsRevokedSurvivesAWipe() {
         Fixture fixture = Fixture.createFixture(simulation, 2);
