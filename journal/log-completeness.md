@@ -55,6 +55,7 @@ Sends, pushes, bridges, known logins and the operator's accounts work.
 | A wipe that reaches no server | Registration worked, and tokens got 401 after 60 s without seeds | Until contact, or the same limits |
 | A wipe with one unreachable replica | Returned passwords worked | Only returned logins and the operator's new passwords work, with the same limits |
 | Any loss with one dead server that is no replica | No wait | Registrations, new aliases and unknown tokens wait, with the same limits |
+| A known loss with one unreachable replica | The server wrote into rooms without another server | Leaves of deactivated users, upgrades and erasures in those rooms wait, with the same limits |
 | Only bundles arrive | Until their round trip | The same limits |
 
 ## What remains

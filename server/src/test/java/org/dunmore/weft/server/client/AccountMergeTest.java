@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server is restored in a split, and the records of its lost disk return at the heal. */
 class AccountMergeTest {
@@ -168,6 +169,23 @@ class AccountMergeTest {
         mergeLogs();
 
         user.get("/rooms/" + roomId + "/messages?dir=b").assertOk();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an invite does not show whether it precedes the account, or its user ID had a holder",
+            withExceptions = AssertionError.class)
+    void addedAccountAcceptsNoInviteOfALostAccountThatHasNotReturned() {
+        ApiFixture remote = new ApiFixture("hq.test");
+        String roomId = remote.registerUser("chief").createRoom("{'invite':['@nurse:camp.test']}");
+        restored = new ApiFixture(lost, new MemoryStore());
+        ApiFixture.runOnLoop(() -> restored.gateway.mayLackRows = true);
+        createUser(restored, SPLIT_PASSWORD);
+        User newcomer = getUser(restored, logIn(restored, SPLIT_PASSWORD));
+
+        restored.pullFrom(remote, roomId);
+
+        assertThat(newcomer.joinRoom(roomId).status()).isNotEqualTo(200);
     }
 
     @Test

@@ -174,7 +174,9 @@ final class DeferredLeaves {
         }
         leavesByRoom.forEach((roomId, leaves) -> {
             Room room = context.rooms().findRoom(roomId);
-            if (room != null && room.getCurrentFrontier() != leaves.checkedFrontier && !leaves.isChecking
+            if (room != null
+                    && room.getCurrentFrontier() != leaves.checkedFrontier
+                    && !leaves.isChecking
                     // A leave would cancel a lost rejoin.
                     && !context.gateway().getRecovery().isRecovering(roomId)) {
                 leaves.isChecking = true;
