@@ -64,6 +64,7 @@ public final class RoomRegistry {
     private ToIntBiFunction<Room, String> endedPositionFinder = (_, _) -> -1;
     private ObjIntConsumer<Room> importedProofListener = (_, _) -> {};
     private BiConsumer<Room, StoredEvent> mediaUriListener = (_, _) -> {};
+    private BiConsumer<Room, StoredEvent> returnedEventListener = (_, _) -> {};
     private BiConsumer<Room, String> lostJoinAuthor = (room, userId) -> authorEvent(
             room,
             new EventBody(
@@ -205,12 +206,10 @@ public final class RoomRegistry {
         return appendingOwnEvent;
     }
 
-    /** Like {@link #addTypeListener}, but only for imported events with a local sender, which a data loss had removed. */
+    /** Like {@link #addTypeListener}, but only for imported events of this server, which a data loss had removed. */
     public void addReturnedEventListener(String type, BiConsumer<Room, StoredEvent> listener) {
-        addTypeListener(type, (room, event) -> {
-            if (!appendingOwnEvent
-                    && !room.replacesDeletedCopy()
-                    && Identifiers.isUserOfServer(event.getSender(), getServerName())) {
+        returnedEventListener = returnedEventListener.andThen((room, event) -> {
+            if (!event.isMerge() && event.getType().equals(type)) {
                 listener.accept(room, event);
             }
         });
@@ -398,7 +397,11 @@ public final class RoomRegistry {
 
     void notifyAppended(Room room, int startPosition, List<NewRow> rows) {
         int position = startPosition;
+        boolean mayHaveReturned = !appendingOwnEvent && !room.replacesDeletedCopy();
         for (NewRow row : rows) {
+            if (mayHaveReturned && row.accepted() && row.certificate().name().equals(getServerName())) {
+                returnedEventListener.accept(room, room.getEvent(position));
+            }
             BiConsumer<Room, StoredEvent> listener =
                     typeListeners.get(row.entry().packedBody().type());
             if (listener != null && row.accepted()) {

@@ -127,6 +127,7 @@ public enum Table {
     DECLINED_INVITES(0x68, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
     DEFERRED_LEAVES(0x69, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ERASED_THREAD_ROOTS(0x6B, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
+    RETURNED_MESSAGES(0x6E, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     SEARCH_FILTERS(0x6C, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     OMITTED_EVENTS(0x70, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     ENDED_INVITES(0x71, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),

@@ -62,6 +62,7 @@ class DataLossParityTest extends FederationFixture {
             Table.DAMAGE_REPORTS,
             Table.WITHHELD_ROWS,
             Table.REISSUED_EVENTS,
+            Table.RETURNED_MESSAGES,
             // Rows last only until a background task has run, or appear only then.
             Table.UNSENT_TAGS,
             Table.PROFILE_UPDATES,

@@ -96,6 +96,13 @@ final class SyncRegistry {
                 .addTypeListener(
                         EventTypes.REDACTION,
                         (room, event) -> getRoom(room.getNumber()).messages().handleRedaction(event));
+        for (String type : MessageIndex.MESSAGE_TYPES) {
+            context.rooms()
+                    .addReturnedEventListener(
+                            type,
+                            (room, event) ->
+                                    getRoom(room.getNumber()).messages().handleReturnedMessage(event));
+        }
         context.rooms().addErasureListener((room, position, formerBody) -> {
             SyncRoom syncRoom = getRoom(room.getNumber());
             syncRoom.messages().handleErasure(position, formerBody);

@@ -55,7 +55,7 @@ public final class TimelineAccess {
                 .formatToken(reader);
     }
 
-    /** Returns the position of the user's last message of the main timeline above {@code readPosition}, or else {@code readPosition}. */
+    /** Returns the position up to which the user's last message of the main timeline marks the log as read, and at least {@code readPosition}. */
     private int findLastOwnMessage(int readPosition) {
         Room room = reader.getRoom();
         MessageIndex messages = registry.getRoom(room.getNumber()).messages();
@@ -67,7 +67,7 @@ public final class TimelineAccess {
                     && event.getType().equals(EventTypes.MESSAGE)
                     && !messages.keepsUnread(event)
                     && messages.findThreadRoot(event, event.getLocalBody()) == ReadMarker.MAIN_TIMELINE) {
-                return position;
+                return Math.max(readPosition, messages.findReadPosition(event));
             }
         }
         return readPosition;

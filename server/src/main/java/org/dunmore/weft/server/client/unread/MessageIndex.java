@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link MessageBlock}s of one room, which all readers share. A block is built on demand, and stored when full. */
 public final class MessageIndex {
+    public static final List<String> MESSAGE_TYPES = List.of(EventTypes.MESSAGE, "m.room.encrypted");
+
     /** Stands for the thread of an event that is no message, such as an edit. */
     private static final int NO_MESSAGE = -2;
 
@@ -49,6 +52,7 @@ public final class MessageIndex {
     private final Room room;
     private final String serverName;
     private final RedactedMessages redactedMessages;
+    private final ReturnedMessages returnedMessages;
     private final LocalNames names;
     private RoomState hashedState = RoomState.EMPTY;
     private int hashedFrontier = StateGraph.EMPTY_FRONTIER;
@@ -63,6 +67,7 @@ public final class MessageIndex {
         room = view.getRoom();
         names = new LocalNames(room, serverName);
         redactedMessages = new RedactedMessages(store, view);
+        returnedMessages = new ReturnedMessages(store, view);
     }
 
     /** Returns a cache for the blocks of all rooms. */
@@ -84,10 +89,10 @@ public final class MessageIndex {
     }
 
     private static boolean isMessageType(String type) {
-        return type.equals(EventTypes.MESSAGE) || type.equals("m.room.encrypted");
+        return MESSAGE_TYPES.contains(type);
     }
 
-    /** Returns a number that changes whenever an indexed message may have been redacted. */
+    /** Returns a number that changes whenever an indexed message may have been redacted, or read by a returned message. */
     int getInvalidationCount() {
         return invalidationCount;
     }
@@ -143,6 +148,39 @@ public final class MessageIndex {
     public void handleRedaction(StoredEvent redaction) {
         invalidatePositions(
                 IntStream.of(findTargetPosition(redaction.getLocalBody())).filter(position -> position >= 0));
+    }
+
+    /** Records an event of {@link #MESSAGE_TYPES} that this server wrote before a data loss. */
+    public void handleReturnedMessage(StoredEvent event) {
+        int threadRoot =
+                event.isState() || keepsUnread(event) ? NO_MESSAGE : findThreadRoot(event, event.getLocalBody());
+        if (threadRoot != NO_MESSAGE) {
+            invalidationCount++;
+            returnedMessages.addMessage(event, getSenderIndex(event), threadRoot);
+        }
+    }
+
+    ReturnedMessages getReturnedMessages() {
+        return returnedMessages;
+    }
+
+    /** Returns the last position up to which a local user's {@code message} of the main timeline marks the whole log as read. */
+    public int findReadPosition(StoredEvent message) {
+        int position = message.getPosition();
+        if (!returnedMessages
+                .readRanges(getSenderIndex(message), IntStream.empty(), position)
+                .isRead(position, ReadMarker.MAIN_TIMELINE)) {
+            return position;
+        }
+        return IntStream.range(view.findFirstGapBound(position), position)
+                        .filter(earlierPosition -> !view.isInPast(room.getEvent(earlierPosition), position))
+                        .findFirst()
+                        .orElse(position + 1)
+                - 1;
+    }
+
+    private int getSenderIndex(StoredEvent event) {
+        return requireNonNull(room.getStateGraph().findUser(event.getSender())).index();
     }
 
     /** Stores the thread of a local user's message and its flag {@code keeps_unread}, which erasure removes from its content. */

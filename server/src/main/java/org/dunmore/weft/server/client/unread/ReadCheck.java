@@ -61,12 +61,17 @@ public final class ReadCheck {
         }
         int userIndex =
                 requireNonNull(view.getRoom().getStateGraph().findUser(userId)).index();
+        ReadRanges returnedRanges =
+                messages.getReturnedMessages().readRanges(userIndex, IntStream.of(threadRoot), eventPosition);
+        int blockStart = nextPosition - startOffset;
+        isRead |= returnedRanges.isRead(eventPosition, threadRoot);
         isRead |= block.localSenders
                 .keySet()
                 .intStream()
                 .anyMatch(offset -> offset >= startOffset
                         && block.localSenders.get(offset) == userIndex
-                        && block.threadRoots.getOrDefault(offset, ReadMarker.MAIN_TIMELINE) == threadRoot);
+                        && block.threadRoots.getOrDefault(offset, ReadMarker.MAIN_TIMELINE) == threadRoot
+                        && !returnedRanges.isRead(blockStart + offset, threadRoot));
         nextPosition += MessageBlock.CAPACITY - startOffset;
     }
 

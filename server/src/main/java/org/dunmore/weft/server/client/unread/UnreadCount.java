@@ -121,7 +121,7 @@ public final class UnreadCount {
         while (position < endPosition) {
             MessageBlock block = messages.findBlock(position, endPosition);
             if (block != null) {
-                countBlock(reader, block, deadlineNanos);
+                countBlock(reader, messages, block, deadlineNanos);
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 break;
@@ -162,7 +162,7 @@ public final class UnreadCount {
         writeProperties(countsByThreadRoot.values().stream().reduce(Counts.ZERO, Counts::addCounts), output);
     }
 
-    private void countBlock(RoomReader reader, MessageBlock block, long deadlineNanos) {
+    private void countBlock(RoomReader reader, MessageIndex messages, MessageBlock block, long deadlineNanos) {
         int blockStart = position - position % MessageBlock.CAPACITY;
         int maxEndPosition = Math.min(endPosition, blockStart + MessageBlock.CAPACITY);
         int userIndex = requireNonNull(reader.getRoom()
@@ -174,6 +174,8 @@ public final class UnreadCount {
                 UserBlock.applyRules(reader, rules, block, userIndex, position, maxEndPosition, deadlineNanos);
         int blockEnd = userBlock.endPosition();
         ReadRanges readRanges = new ReadRanges(reader.view(), listMarkers(reader, block), position, blockEnd);
+        ReadRanges returnedRanges = messages.getReturnedMessages()
+                .readRanges(userIndex, block.threadRoots.values().intStream(), position);
         BitSet highlights = userBlock.highlights();
         BitSet counted = userBlock.counted();
         BitSet notices = userBlock.notices();
@@ -187,6 +189,7 @@ public final class UnreadCount {
         if (blockEnd - position == MessageBlock.CAPACITY
                 && isVisible
                 && readRanges.isEmpty()
+                && returnedRanges.isEmpty()
                 && block.threadRoots.isEmpty()
                 && !block.localSenders.containsValue(userIndex)
                 && !block.localSenders.containsValue(flaggedIndex)) {
@@ -195,7 +198,7 @@ public final class UnreadCount {
                     new Counts(counted.cardinality(), notices.cardinality(), highlights.cardinality()),
                     Counts::addCounts);
             position = blockEnd;
-        } else if (isVisible && block.threadRoots.isEmpty()) {
+        } else if (isVisible && block.threadRoots.isEmpty() && returnedRanges.isEmpty()) {
             // Without threads, the user's last message marks all earlier ones of the block as read.
             position = blockStart + block.findLastOwnOffset(userIndex, position - blockStart, blockEnd - blockStart);
         }
@@ -203,9 +206,13 @@ public final class UnreadCount {
             int offset = position - blockStart;
             int threadRoot = block.threadRoots.getOrDefault(offset, ReadMarker.MAIN_TIMELINE);
             int senderIndex = block.localSenders.getOrDefault(offset, -1);
-            if (senderIndex == userIndex) {
+            boolean isInReturnedPast = !returnedRanges.isEmpty() && returnedRanges.isRead(position, threadRoot);
+            if (senderIndex == userIndex && !isInReturnedPast) {
                 countsByThreadRoot.remove(threadRoot);
-            } else if (senderIndex != flaggedIndex && counted.get(offset) && !readRanges.isRead(position, threadRoot)) {
+            } else if (!isInReturnedPast
+                    && senderIndex != flaggedIndex
+                    && counted.get(offset)
+                    && !readRanges.isRead(position, threadRoot)) {
                 if (isVisible || reader.access().canSee(position)) {
                     countsByThreadRoot.merge(
                             threadRoot,

@@ -37,6 +37,47 @@ class UnreadCountTest extends TwoServerRoom {
         assertUnreadCount(0);
     }
 
+    /** The other server has the late messages before the own ones, and returns that order. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnedOwnMessageMarksOnlyItsAncestorsAsRead(boolean isWiped) {
+        bob.sendTexts(room, "read", 3);
+        healServers();
+        MemoryStore backup = isWiped ? new MemoryStore() : west.copyStore();
+        EventId readId = bob.sendText(room, "read");
+        healServers();
+        EventId lateId = bob.sendText(room, "late");
+        bob.sendText(room, "late");
+        alice.sendTexts(room, "own", MessageBlock.CAPACITY + 1);
+        healServers();
+        assertUnreadCount(2);
+
+        west.restartServer(backup);
+        client.catchUp();
+        west.pullFrom(east, room);
+        assertUnreadCount(2);
+        west.restartServer(west.store);
+
+        assertUnreadCount(2);
+        assertThat(isRead(readId)).isTrue();
+        assertThat(isRead(lateId)).isFalse();
+        alice.sendText(room, "answer");
+        assertUnreadCount(0);
+    }
+
+    private boolean isRead(EventId eventId) {
+        Room stored = west.getRoom(room);
+        RoomReader reader = west.api.getServices().openReader(new Viewer(alice.id(), "DEVICE", ""), stored);
+        ReadCheck check = new ReadCheck(
+                west.userData,
+                reader.view(),
+                west.api.getMessageIndex(stored),
+                alice.id(),
+                stored.findPosition(eventId));
+        while (!check.checkSlice(System.nanoTime())) {}
+        return check.isRead();
+    }
+
     @Test
     @ExpectedToFail(value = "each text is copied and searched for names", withExceptions = AssertionError.class)
     void countOfRemotePlainMessagesReadsNoText() {
