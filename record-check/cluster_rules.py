@@ -13,6 +13,7 @@ from event_graph import LEVELS_TYPE, REDACTION_TYPE, SEAL_TYPE
 
 # The time in which a server must notice that space was freed.
 DISK_RESUME_SECONDS = 5
+POST_READ_PATHS = (SLIDING_PATH, "/search", "/keys/query", "/publicRooms")
 
 
 def check_logs(checker: Checker) -> None:
@@ -35,6 +36,7 @@ def is_refused_by_full_disk(checker: Checker, request: tuple[Any, ...]) -> bool:
     return (
         status == 507
         and (method != "GET" or "/media/" in path)
+        and not any(read_path in path for read_path in POST_READ_PATHS)
         and any(
             fault["kind"] == "full_disk"
             and fault["servers"] == [parse_server_index(name)]
