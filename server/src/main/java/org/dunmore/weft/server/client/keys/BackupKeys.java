@@ -90,6 +90,7 @@ final class BackupKeys {
     }
 
     /** Reads the keys in slices, unless their summary is cached. */
+    @SuppressWarnings("StreamToIterable") // SlicedLoop iterates once.
     CompletableFuture<Summary> loadSummary(Backup backup) {
         Supplier<SummaryScan> currentScan = () -> scans.computeIfAbsent(backup, SummaryScan::new);
         Stream<SummaryScan> steps = Stream.generate(currentScan).takeWhile(scan -> !scan.isFinished);
