@@ -11,6 +11,7 @@ import org.dunmore.weft.federation.media.MediaReader;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The operator's erasure of an uncited upload binds each member that can reach its origin. */
 class ErasedUploadPathTest {
@@ -36,6 +37,21 @@ class ErasedUploadPathTest {
         simulation.runFor(10_000);
 
         assertThat(downloadById(3, id)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a lost event may cite the file", withExceptions = AssertionError.class)
+    void erasedUploadIsDeletedDuringARecovery() {
+        SimulatedServer server = simulation.getServer(0);
+        MemoryMediaFiles files = new MemoryMediaFiles(simulation, server);
+        MediaService service = server.getNode().startMedia(files, server.getProcess()::getView, _ -> -1);
+        service.setRecoveryCheck(_ -> true, () -> false);
+        MediaId id = files.addUpload(fixture.getUser(0).id(), 5000);
+
+        server.getProcess().runTask(() -> service.eraseUncitedUpload(id));
+        simulation.runFor(60_000);
+
+        assertThat(files.hasFile(id)).as("the file is stored").isFalse();
     }
 
     private Optional<MediaManifest> downloadById(int readerIndex, MediaId id) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A start on a full disk leaves each table with a copy or with parity. */
@@ -21,6 +22,22 @@ class FullDiskRestartTest {
             new RandomRows(new Random(1)).fillDatabase(database);
         }
 
+        assertRestartLeavesTablesRepairable();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a start copies its tables, and the reduction deletes the copies without space for parity",
+            withExceptions = AssertionError.class)
+    void tablesThatAStartWritesHaveParityIfTheDiskHasFilledDuringTheStop() throws IOException {
+        try (Database database = new Database(directory)) {
+            new RandomRows(new Random(1)).fillDatabase(database);
+        }
+
+        assertRestartLeavesTablesRepairable();
+    }
+
+    private void assertRestartLeavesTablesRepairable() throws IOException {
         try (Database database = new Database(directory)) {
             reduceMirror(database);
         }
