@@ -8,3 +8,8 @@
 - **Test.** `SoleRoomCopyTest.messageSentWhileTheOtherServerIsDownSurvivesAWipe`, and the three tests whose names start with `tail`.
 - **Cost.** One `Offer` and `Receipt` for each 1,024 own events of a room, and for each tail. A tail can start with up to about that many events that a member already has. A replica at another site gets the tail after the heal, behind the gap, unless the receipt comes first. Without a connected replica, only one chunk is written.
 - **Limit.** After a wipe, the tail is readable only once a member has returned the room.
+
+The tester of this fix found two more faults:
+
+- **The room was served between its return and the import of its tail,** so a banned user could send. It now waits for that import (`roomIsNotServedBetweenItsReturnAndTheImportOfItsTail`).
+- **A retry repeated a message of the tail,** because its transaction tag waited for a member. Without a connected member, tags now go to the replicas (`tagOfAMessageInATailSurvivesAWipe`). The members never get those tags.

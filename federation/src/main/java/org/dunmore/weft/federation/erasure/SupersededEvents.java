@@ -1,14 +1,17 @@
 package org.dunmore.weft.federation.erasure;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.EventReissuer;
+import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ final class SupersededEvents implements BackgroundJobs.Job {
     private final ProofSigner signer;
     private final SupersededState state;
     private final Room room;
+    private final Set<EventId> salvagedIds = new HashSet<>();
     private @Nullable EventId lastId;
     private long returnedCount = -1;
 
@@ -35,10 +39,12 @@ final class SupersededEvents implements BackgroundJobs.Job {
 
     /** Erases the held ones before the server answers, and the others when events of this server, or the rows that name them, return. */
     static void startErasing(NodeContext context, ProofSigner signer, SupersededState state, BackgroundJobs jobs) {
-        for (Room room : context.rooms().getRooms()) {
-            SupersededEvents job = new SupersededEvents(context, signer, state, room);
-            while (job.runSlice()) {}
-        }
+        Runnable pass = () -> context.rooms()
+                .getRooms()
+                .forEach(room -> new SupersededEvents(context, signer, state, room).eraseHeldEvents());
+        pass.run();
+        // The start's task goes on to merge the rows of the data that a restore has replaced.
+        context.scheduler().scheduleAction(0, pass);
         Map<Room, SupersededEvents> jobsByRoom = new HashMap<>();
         context.rooms().addAppendListener(room -> {
             if (room.hasRecoveredOwnEvents()) {
@@ -60,6 +66,21 @@ final class SupersededEvents implements BackgroundJobs.Job {
         });
     }
 
+    /** A copy that awaits its import counts as held. A peer could otherwise fetch the original before its erasure. */
+    private void eraseHeldEvents() {
+        if (EventReissuer.listFormerIds(context.store(), room.getId(), null, 1).isEmpty()) {
+            return;
+        }
+        for (byte[] key = SalvagedEvents.findNextKey(context.store(), room.getId(), null);
+                key != null;
+                key = SalvagedEvents.findNextKey(context.store(), room.getId(), key)) {
+            SalvagedEvents.readChunk(context.store(), key).stream()
+                    .filter(salvaged -> salvaged.stub() == null && !salvaged.isAbandoned() && !salvaged.lacksSender())
+                    .forEach(salvaged -> salvagedIds.add(salvaged.event().id()));
+        }
+        while (runSlice()) {}
+    }
+
     @Override
     public boolean runSlice() {
         List<EventId> ids = EventReissuer.listFormerIds(context.store(), room.getId(), lastId, EVENTS_PER_SLICE);
@@ -72,7 +93,7 @@ final class SupersededEvents implements BackgroundJobs.Job {
             if (event != null
                     && !event.isState()
                     && event.getErasureProof() == null
-                    && EventReissuer.findCopyId(context.store(), room, id) != null
+                    && EventReissuer.findCopyId(context.store(), room, id, salvagedIds) != null
                     && signer.maySign(room, event)) {
                 signer.eraseOwnEvent(room, event);
             }

@@ -24,6 +24,7 @@ import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Handles a state event that returns after {@link EventReissuer} has sent it again. The original is concurrent with each change
@@ -118,15 +119,19 @@ final class SupersededState {
     private void repeatLastChange(Room room, StateEvent original) {
         StateEvent winner = room.getCurrentState().get(original.getType(), original.getStateKey());
         // Power levels are deltas, so their last event does not stand for the earlier ones.
-        if (winner == null || original.getType().equals(EventTypes.POWER_LEVELS)) {
+        if (original.getType().equals(EventTypes.POWER_LEVELS)) {
             return;
         }
-        List<StateEvent> changes = listLaterChanges(room, original);
-        if (changes.isEmpty() || changes.getLast().equals(winner)) {
+        EventId copyId = EventReissuer.findCopyId(context.store(), room, original.getId());
+        List<StateEvent> changes = listConcurrentChanges(room, original, copyId);
+        if (changes.isEmpty()) {
             return;
         }
         StateEvent last = changes.getLast();
-        if (winner.getMembership() == Membership.BAN && last.getMembership() != Membership.BAN) {
+        if (last.equals(winner) || (original.equals(winner) && last.getId().equals(copyId))) {
+            return;
+        }
+        if (winner != null && winner.getMembership() == Membership.BAN && last.getMembership() != Membership.BAN) {
             changes.reversed().stream()
                     .filter(change -> change.getReplacedEvent() != null
                             && change.getReplacedEvent().getMembership() == Membership.BAN)
@@ -138,29 +143,22 @@ final class SupersededState {
     }
 
     /**
-     * Returns the events that have replaced the copy of {@code original}, in order. It is empty if the key has another
+     * Returns the events of the key of {@code original} on the branch of its copy, in order. It is empty if the key has another
      * concurrent event, or one that follows both.
      */
-    private List<StateEvent> listLaterChanges(Room room, StateEvent original) {
+    private List<StateEvent> listConcurrentChanges(Room room, StateEvent original, @Nullable EventId copyId) {
         StateGraph graph = room.getStateGraph();
-        EventId copyId = EventReissuer.findCopyId(context.store(), room, original.getId());
         List<StateEvent> concurrentEvents = graph.listEventsOfKey(original.getType(), original.getStateKey()).stream()
                 .filter(event -> !graph.includesEvent(original.getFrontierAfter(), event))
                 .toList();
-        StateEvent copy = concurrentEvents.stream()
-                .filter(event -> event.getId().equals(copyId))
-                .findFirst()
-                .orElse(null);
-        if (copy == null) {
+        if (concurrentEvents.stream().noneMatch(event -> event.getId().equals(copyId))) {
             return List.of();
         }
         StateEvent last = concurrentEvents.getLast();
         return !graph.includesEvent(last.getFrontierBefore(), original)
                         && concurrentEvents.stream()
                                 .allMatch(event -> graph.includesEvent(last.getFrontierAfter(), event))
-                ? concurrentEvents.stream()
-                        .filter(event -> graph.includesEvent(event.getFrontierBefore(), copy))
-                        .toList()
+                ? concurrentEvents
                 : List.of();
     }
 

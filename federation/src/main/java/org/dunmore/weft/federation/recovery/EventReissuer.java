@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.recovery;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.auth.Membership;
@@ -86,16 +87,22 @@ public final class EventReissuer {
      * The row can outlast a loss of the copy, and a later rebuild can have replaced the copy too.
      */
     public static @Nullable EventId findCopyId(KeyValueStore store, Room room, EventId formerId) {
+        return findCopyId(store, room, formerId, Set.of());
+    }
+
+    /** The same, but the events {@code salvagedIds} count as held. */
+    public static @Nullable EventId findCopyId(
+            KeyValueStore store, Room room, EventId formerId, Set<EventId> salvagedIds) {
         byte[] value = store.get(createKey(room.getId(), formerId.toString()));
         if (value == null) {
             return null;
         }
         EventId copyId = EventId.read(new ByteReader(value));
-        if (copyId.equals(formerId) || room.findPosition(copyId) >= 0) {
+        if (copyId.equals(formerId) || salvagedIds.contains(copyId) || room.findPosition(copyId) >= 0) {
             return copyId;
         }
-        EventId laterId = findCopyId(store, room, copyId);
-        return laterId == null || room.findPosition(laterId) >= 0 ? laterId : formerId;
+        EventId laterId = findCopyId(store, room, copyId, salvagedIds);
+        return laterId == null || salvagedIds.contains(laterId) || room.findPosition(laterId) >= 0 ? laterId : formerId;
     }
 
     /** Returns the event in the form in which it stays stored, or null if it was sent again or has no content to keep. */

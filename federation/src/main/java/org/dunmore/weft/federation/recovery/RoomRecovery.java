@@ -137,6 +137,7 @@ public final class RoomRecovery implements RecoveryGate {
     private BooleanSupplier serverLogIncomplete = () -> false;
     private Predicate<Peer> mayHoldEvents = _ -> true;
     private Predicate<RoomId> awaitsServerLog = _ -> false;
+    private Predicate<RoomId> importsTail = _ -> false;
     private Runnable lossListener = () -> {};
     private boolean recovering;
     private boolean lossSuspected;
@@ -372,6 +373,11 @@ public final class RoomRecovery implements RecoveryGate {
         awaitsServerLog = predicate;
     }
 
+    /** Sets the test for the rooms whose latest events are on this disk, in chunks that are being imported. */
+    public void setTailImportPredicate(Predicate<RoomId> predicate) {
+        importsTail = predicate;
+    }
+
     /** Sets the callback for each change of {@link #findLossId} or {@link #hasTimedOut} that no timer causes. */
     public void setLossListener(Runnable listener) {
         lossListener = listener;
@@ -533,7 +539,8 @@ public final class RoomRecovery implements RecoveryGate {
     }
 
     private boolean isSalvaging(@Nullable RoomId roomId) {
-        return salvageImporter != null && salvageImporter.blocksAnswers(roomId);
+        return (salvageImporter != null && salvageImporter.blocksAnswers(roomId))
+                || (roomId != null && importsTail.test(roomId));
     }
 
     /** Returns whether the room's members and {@code serverNames} have returned all that they hold, or have timed out. */

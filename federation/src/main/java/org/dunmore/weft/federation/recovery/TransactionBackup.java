@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the link from a client's transaction to its event across a loss of the disk, as a tag that nearby members hold
- * (journal/transactions-after-restore.md). In a room without another member, the replicas of the server log hold it, as they do the event.
+ * (journal/transactions-after-restore.md). In a room without a connected member, the replicas of the server log hold it, as they do the event.
  *
  * <p>A tag is two words. The second is the event's sequence and 32 bits of its ID, masked by the transaction's keyed hash.
  * The first is another part of that hash, masked by the keyed hash of the second. So a holder can neither read nor alter it.
@@ -451,12 +451,13 @@ final class TransactionBackup {
         });
     }
 
-    /** Among equally near members the busiest connections come first, since they most likely carry the event too. */
     private List<Connection> selectHolders(Room room) {
-        Predicate<Peer> isHolder =
-                room.getServers().getJoinedServers().stream().allMatch(context.getServerName()::equals)
-                        ? replicas::contains
-                        : peer -> room.getServers().isJoined(peer.getName());
+        List<Connection> members = selectConnections(peer -> room.getServers().isJoined(peer.getName()));
+        return members.isEmpty() ? selectConnections(replicas::contains) : members;
+    }
+
+    /** Among equally near peers the busiest connections come first, since they most likely carry the event too. */
+    private List<Connection> selectConnections(Predicate<Peer> isHolder) {
         List<Connection> members = new ArrayList<>(NEAR_HOLDER_COUNT + 1);
         for (Connection connection : connections) {
             int index = members.size();

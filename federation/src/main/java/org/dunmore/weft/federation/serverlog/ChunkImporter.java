@@ -27,6 +27,10 @@ final class ChunkImporter {
     /** The rooms of which a pass has left a chunk waiting. */
     private final Set<RoomId> waitingRoomIds = new HashSet<>();
 
+    // The rooms that have grown since, and await the next pass or the end of the running one.
+    private final Set<RoomId> dueRoomIds = new HashSet<>();
+    private final Set<RoomId> retriedRoomIds = new HashSet<>();
+
     private boolean passDue;
     private @Nullable RoomChunk currentChunk;
     private @Nullable OfflinePackImport currentImport;
@@ -44,9 +48,19 @@ final class ChunkImporter {
         passDue = true;
     }
 
-    /** A chunk of {@code room} may have waited for the events that a member has returned. */
-    void handleAppended(Room room) {
-        passDue |= waitingRoomIds.remove(room.getId());
+    /** A chunk of {@code room} may have waited for the events that a member has returned. Returns whether that is so. */
+    boolean retryChunks(Room room) {
+        boolean hasWaited = waitingRoomIds.remove(room.getId());
+        if (hasWaited) {
+            dueRoomIds.add(room.getId());
+            passDue = true;
+        }
+        return hasWaited;
+    }
+
+    /** Returns whether {@link #retryChunks} may yet add events to the room. */
+    boolean isRetrying(RoomId roomId) {
+        return dueRoomIds.contains(roomId) || retriedRoomIds.contains(roomId);
     }
 
     boolean hasWork() {
@@ -55,10 +69,16 @@ final class ChunkImporter {
 
     void runSlice() {
         if (currentImport == null) {
-            passDue &= currentChunk != null;
+            if (currentChunk == null) {
+                passDue = false;
+                retriedRoomIds.addAll(dueRoomIds);
+                dueRoomIds.clear();
+            }
             currentChunk = index.findNextReturned(currentChunk);
             if (currentChunk != null) {
                 startImport(currentChunk);
+            } else {
+                retriedRoomIds.clear();
             }
         } else if (!currentImport.runSlice()) {
             RoomChunk chunk = requireNonNull(currentChunk);

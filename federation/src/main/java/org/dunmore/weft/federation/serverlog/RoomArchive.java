@@ -139,6 +139,11 @@ final class RoomArchive {
         return importer.hasWork();
     }
 
+    /** Returns whether a member has returned events of the room, and the import of a tail that waited for them has not ended. */
+    boolean isImportingTail(RoomId roomId) {
+        return importer.isRetrying(roomId);
+    }
+
     /** Returns whether events that were in a chunk are in none. */
     boolean isRewriting() {
         return !gapRoomIds.isEmpty() || !stalledGapRoomIds.isEmpty();
@@ -185,6 +190,9 @@ final class RoomArchive {
     }
 
     private void handleAppended(Room room) {
+        if (importer.retryChunks(room)) {
+            alarm.wakeNow();
+        }
         if (appendedRoomIds.add(room.getId())) {
             alarm.wakeAfter(APPEND_DELAY_MILLIS);
         }
@@ -274,7 +282,6 @@ final class RoomArchive {
     }
 
     private void extendArchive(Room room) {
-        importer.handleAppended(room);
         boolean isIsolated = memberCopies.isIsolated(room);
         if (isIsolated) {
             isolatedRoomIds.add(room.getId());

@@ -149,6 +149,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         recovery.setServerLogPredicates(this::isReturning, this::mayRowsReturn);
         recovery.setHolderPredicate(peer -> roomServers.mayContainName(peer.getName()) || mayLackRows());
         recovery.setArchivedRoomPredicate(this::mayLackChunks);
+        recovery.setTailImportPredicate(archive::isImportingTail);
         recovery.setLossListener(alarm::wakeNow);
         store.setLossPredicate(() -> recovery.isLossSuspected() && !isVerified());
         archive.startArchiving();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,27 @@ class ReissuedEventRecoveryTest {
         simulation.runFor(60_000);
 
         assertThat(listShownIds(0)).containsExactly(originalId);
+    }
+
+    @Test
+    void originalIsErasedAtTheStartIfItsCopyIsSalvaged() {
+        KeyValueStore disk = server.getProcess().disk;
+        List<byte[]> keys = disk.listKeys(Table.REISSUED_EVENTS.createKey());
+        List<byte[]> values = keys.stream().map(disk::get).toList();
+        SimulatedServer.Snapshot replaced = server.takeSnapshot();
+        fixture.splitNetwork(0);
+        fixture.restartServer(0, stopped -> stopped.restoreBackup(intactBackup));
+        server.getProcess()
+                .runTask(() -> IntStream.range(0, keys.size())
+                        .forEach(index ->
+                                server.getNode().getReplicatedStore().put(keys.get(index), values.get(index))));
+        server.getProcess().runAfterSync(() -> {});
+        simulation.runFor(5000);
+        assertThat(listShownIds(0)).containsExactly(originalId);
+
+        fixture.restartServer(0, stopped -> stopped.salvageEvents(replaced));
+
+        assertThat(fixture.isErased(0, originalId)).isTrue();
     }
 
     private void acceptLoss() {

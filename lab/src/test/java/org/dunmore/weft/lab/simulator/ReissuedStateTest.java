@@ -18,6 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ReissuedStateTest {
     private static final int SEGMENT_LENGTH = 256;
     private static final String TOPIC = "m.room.topic";
+    private static final String NAME = "m.room.name";
 
     private final Simulation simulation = new Simulation(1, 3);
     private final SimulatedServer server = simulation.getServer(0);
@@ -25,6 +26,8 @@ class ReissuedStateTest {
     private final SimulatedUser owner;
     private final SimulatedUser banned = server.getUser("banned");
     private final SimulatedUser kicked = server.getUser("kicked");
+    private final SimulatedUser rejoined = server.getUser("rejoined");
+    private final SimulatedUser moderator = server.getUser("moderator");
     private final SimulatedServer.Snapshot backup;
 
     ReissuedStateTest() {
@@ -35,7 +38,9 @@ class ReissuedStateTest {
         new LogOwner(simulation, server).putRows(0, 1, "account");
         simulation.awaitResult(banned.joinRoom(fixture.roomId()));
         simulation.awaitResult(kicked.joinRoom(fixture.roomId()));
-        simulation.awaitResult(owner.setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 50)));
+        simulation.awaitResult(rejoined.joinRoom(fixture.roomId()));
+        simulation.awaitResult(moderator.joinRoom(fixture.roomId()));
+        simulation.awaitResult(owner.setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 50, moderator, 50)));
         fixture.sendMessages(0, SEGMENT_LENGTH - fixture.getRoom(0).getLength());
         fixture.awaitConvergence(0, 1);
         fixture.splitNetwork(0);
@@ -45,7 +50,11 @@ class ReissuedStateTest {
         setState(TOPIC, "topic", "secret");
         simulation.awaitResult(owner.setMembership(fixture.roomId(), banned, "ban"));
         simulation.awaitResult(owner.setMembership(fixture.roomId(), kicked, "leave"));
-        simulation.awaitResult(owner.setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 10)));
+        simulation.awaitResult(owner.setMembership(fixture.roomId(), rejoined, "leave"));
+        simulation.awaitResult(rejoined.joinRoom(fixture.roomId()));
+        simulation.awaitResult(
+                moderator.sendEvents(fixture.roomId(), List.of(moderator.createBody(NAME, "", "{\"name\":\"ward\"}"))));
+        simulation.awaitResult(owner.setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 10, moderator, 0)));
         fixture.setJoinRule("invite");
         fixture.listEventIds(0).forEach(simulation.checker.erasures::exemptEvent);
         simulation.runFor(1000);
@@ -80,7 +89,7 @@ class ReissuedStateTest {
         Room room = fixture.getRoom(1);
         assertThat(listTopics(room)).noneMatch(content -> content.contains("secret"));
         assertThat(room.getCurrentState().getJoinRule()).isEqualTo("public");
-        assertThat(List.of(banned, kicked))
+        assertThat(List.of(banned, kicked, rejoined))
                 .allMatch(user -> room.getCurrentState().getMembership(user.id()) == Membership.JOIN);
     }
 
@@ -130,6 +139,16 @@ class ReissuedStateTest {
                         .getPowerLevels()
                         .getUserLevel(fixture.getUser(1).id()))
                 .isEqualTo(50);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each demotion cancels the other branch's action", withExceptions = AssertionError.class)
+    void actionOfAModeratorWhoWasDemotedAfterItStays() {
+        requireNonNull(fixture.getRoom(0).getCurrentState().get(NAME, ""));
+
+        restoreBackup();
+
+        assertThat(fixture.getRoom(1).getCurrentState().get(NAME, "")).isNotNull();
     }
 
     private void restoreBackup() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Tag;
@@ -220,6 +221,48 @@ class SoleRoomCopyTest {
         simulation.runFor(300_000);
 
         assertThat(fixture.hasEvent(0, lastId)).as("the message has returned").isTrue();
+    }
+
+    @Test
+    void roomIsNotServedBetweenItsReturnAndTheImportOfItsTail() {
+        Fixture fixture = createReplicatedFixture();
+        fixture.awaitEvent(0, fixture.sendMessage(1));
+        fixture.getServer(1).kill();
+        EventId lastId = fixture.sendMessages(0, 3000);
+        simulation.runFor(30_000);
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        simulation.runFor(30_000);
+
+        fixture.getServer(1).start();
+        simulation.runUntil(
+                () -> server.isJoined(fixture.roomId())
+                        && server.getNode().getRecovery().isServing(fixture.roomId()),
+                120_000,
+                () -> "the room is not served");
+
+        assertThat(fixture.hasEvent(0, lastId)).as("the tail is imported").isTrue();
+    }
+
+    @Test
+    void tagOfAMessageInATailSurvivesAWipe() {
+        Fixture fixture = createReplicatedFixture();
+        fixture.getServer(1).kill();
+        simulation.runFor(30_000);
+        EventId eventId = fixture.sendMessage(0);
+        Room room = fixture.getRoom(0);
+        byte[] transaction = new byte[32];
+        server.getProcess()
+                .runTask(() -> server.getNode()
+                        .getRecovery()
+                        .recordTransaction(room, transaction, room.getEvent(room.findPosition(eventId))));
+        simulation.runFor(30_000);
+
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        fixture.getServer(1).start();
+        simulation.runFor(120_000);
+
+        assertThat(server.getNode().getRecovery().findRecoveredEvent(fixture.getRoom(0), transaction))
+                .isNotNull();
     }
 
     private Fixture createReplicatedFixture() {

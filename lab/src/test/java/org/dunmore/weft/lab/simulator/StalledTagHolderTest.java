@@ -23,7 +23,9 @@ class StalledTagHolderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a tag has no receipt, and no holder at another site", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a tag has no receipt, and no holder at another site",
+            withExceptions = AssertionError.class)
     void tagReturnsAfterAWipeIfTheOnlyNearMemberHasStalled() {
         assertTagReturns(true);
     }
