@@ -117,6 +117,17 @@ public final class Redactions {
         return applied.stream().min(PRECEDENCE).orElse(null);
     }
 
+    /** Returns whether the sender of {@code target} has redacted it, even if a seal suppresses that redaction. */
+    boolean hasAuthorRedaction(StoredEvent target) {
+        for (int position : listPositions(store, room, target)) {
+            StoredEvent redaction = room.getEvent(position);
+            if (isValid(room, redaction, target) && isByAuthor(redaction, target)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the stored event that {@code redaction} names, or null. */
     public @Nullable StoredEvent findTarget(StoredEvent redaction) {
         EventId targetId = Contents.findRedactedId(redaction.getBody());

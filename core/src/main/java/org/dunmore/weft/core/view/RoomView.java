@@ -227,6 +227,18 @@ public final class RoomView {
         return shown != null && shown.redaction() == null;
     }
 
+    /** Returns whether nothing hides the accepted {@code event} but seals and other users' redactions, which later events can end. */
+    public boolean isRestorable(StoredEvent event) {
+        StoredEvent original = Relation.findEditedEvent(room, event);
+        return !isRemoved(event) && (original == null || !isRemoved(original));
+    }
+
+    private boolean isRemoved(StoredEvent event) {
+        return event.getErasure() != null
+                || room.getRestrictions().hidesEvent(event)
+                || redactions.hasAuthorRedaction(event);
+    }
+
     /** Returns true only if no redaction or seal affects the event {@code id} of {@code sender}. Reads no row. */
     public boolean isUnmoderated(EventId id, String sender) {
         updateState();

@@ -186,7 +186,7 @@ final class MediaResponder implements Connection.StreamWorker {
     }
 
     private void grantUpload(Request request, Runnable missingFileHandler) {
-        if (!(request instanceof RangeRequest)) {
+        if (!(request instanceof RangeRequest) && !connection.lacksFeature(MediaMessage.GrantRevocation.FEATURE)) {
             revocations.recordGrantee(
                     request.reference().mediaId(), connection.getPeer().getName());
         }
@@ -194,7 +194,9 @@ final class MediaResponder implements Connection.StreamWorker {
     }
 
     private void answerRequest(Request request, @Nullable Citation citation) {
-        if (citation == null || !context.rights().isShown(citation)) {
+        if (citation == null
+                || !context.rights()
+                        .isShownToServer(citation, connection.getPeer().getName())) {
             sendStatus(request, Status.UNAVAILABLE);
         } else if (context.rights().tryVerify(citation)) {
             readFile(request, () -> handleMissingFile(request, citation));

@@ -12,8 +12,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.ReadAccess;
@@ -134,6 +137,28 @@ final class MediaRights {
         return index.hasCitation(citation)
                 && citation.isOwnStatement()
                 && views.apply(citation.room()).isShownInFull(citation.position());
+    }
+
+    /**
+     * Returns whether {@code citation} gives the member {@code serverName} a right. A server that has left receives no lift of a seal and no
+     * cancellation of a redaction, so it relies on the servers of the room's moderators, which request only files that they show.
+     */
+    boolean isShownToServer(Citation citation, String serverName) {
+        Room room = citation.room();
+        return isShown(citation)
+                || (!room.getServers().getAdmittingServers().contains(context.getServerName())
+                        && index.hasCitation(citation)
+                        && citation.isOwnStatement()
+                        && hasModerator(room, serverName)
+                        && views.apply(room).isRestorable(room.getEvent(citation.position())));
+    }
+
+    private static boolean hasModerator(Room room, String serverName) {
+        RoomState state = room.getCurrentState();
+        PowerLevels levels = state.getPowerLevels();
+        return levels.listUsersAbove(levels.getRedactLevel() - 1).stream()
+                .anyMatch(userId -> Identifiers.isUserOfServer(userId, serverName)
+                        && state.getMembership(userId) == Membership.JOIN);
     }
 
     private boolean isExpired(Citation citation) {

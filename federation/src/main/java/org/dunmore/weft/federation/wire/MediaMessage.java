@@ -51,7 +51,10 @@ public sealed interface MediaMessage {
     }
 
     /** The uploader's server ends the right to a file by its ID. An available {@link Reply} acknowledges it. */
-    record GrantRevocation(int requestId, MediaId mediaId) implements MediaMessage {}
+    record GrantRevocation(int requestId, MediaId mediaId) implements MediaMessage {
+        /** It came with this message. A peer without it keeps no file by its ID, and would never acknowledge. */
+        public static final String FEATURE = Message.InviteDecline.FEATURE;
+    }
 
     /**
      * The answer to a request.

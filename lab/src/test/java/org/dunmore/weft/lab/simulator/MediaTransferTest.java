@@ -3,16 +3,20 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.lab.simulator.Fixture.rewriteMessages;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.ForwardingProtocol;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
@@ -32,9 +36,11 @@ import org.junitpioneer.jupiter.params.IntRangeSource;
 @Tag("slow")
 class MediaTransferTest {
     private static final int FILE_BYTES = 3_000_000;
+    private static final int INJECTED_REQUEST_ID = 1000;
 
     private final Map<SimulatedServer, MemoryMediaFiles> files = new HashMap<>();
     private final Map<SimulatedServer, MediaService> services = new HashMap<>();
+    private final Map<String, List<Long>> connectionIds = new HashMap<>();
     private Simulation simulation;
     private Fixture fixture;
     private List<SimulatedServer> members;
@@ -228,6 +234,114 @@ class MediaTransferTest {
         awaitFile(List.of(east.getFirst()), id, 30_000);
     }
 
+    /** Server 1 uploads and leaves. Server 2 has no moderator. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void serverThatHasLeftSuppliesAFileWhoseSealIsLiftedLater(int readerIndex) {
+        createSites(2, 10_000_000);
+        startServers(3);
+        setSeal(1, true);
+        fixture.awaitConvergence(0, 1, 2);
+        MediaId id = files.get(west.get(1)).addUpload(fixture.getUser(1).id(), 2000);
+        citeFile(fixture.getUser(1), fixture.roomId(), id);
+        fixture.awaitEvent(0, fixture.setMembership(1, 1, "leave"));
+        simulation.runFor(30_000);
+        EventId liftId = setSeal(1, false);
+        fixture.awaitEvent(2, liftId);
+
+        requestFile(fixture.getServer(readerIndex), id);
+
+        awaitFile(simulation.selectServers(readerIndex), id, 30_000);
+        assertThat(fixture.hasEvent(1, liftId)).isFalse();
+    }
+
+    @Test
+    void serverThatHasLeftSuppliesAFileWhoseRedactionIsCanceledLater() {
+        createSites(2, 10_000_000);
+        simulation.setErasureQuarantine(Duration.ofDays(7));
+        startServers(3);
+        simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(2), 50)));
+        MediaId id = files.get(west.get(1)).addUpload(fixture.getUser(1).id(), 2000);
+        EventId eventId = citeFile(fixture.getUser(1), fixture.roomId(), id);
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(1, 2, 3));
+        EventId demotionId = simulation.awaitResult(
+                fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(2), 0)));
+        fixture.awaitEvent(1, fixture.redactEvent(2, eventId));
+        fixture.awaitEvent(2, fixture.setMembership(1, 1, "leave"));
+        simulation.runFor(30_000);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitConvergence(0, 2);
+
+        requestFile(west.getFirst(), id);
+
+        awaitFile(List.of(west.getFirst()), id, 30_000);
+        assertThat(fixture.hasEvent(1, demotionId)).isFalse();
+    }
+
+    /** Server 1 uploads a sealed file. Only server 0 has a moderator. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, true, false, AVAILABLE",
+        "2, true, false, UNAVAILABLE",
+        "0, false, false, UNAVAILABLE",
+        "0, true, true, UNAVAILABLE"
+    })
+    void hiddenFileIsSuppliedOnlyByAServerThatHasLeftAndOnlyToAModerator(
+            int requesterIndex, boolean uploaderLeaves, boolean uploaderRedacts, MediaMessage.Status expected) {
+        createSites(2, 10_000_000);
+        recordConnections(west.get(1));
+        startServers(3);
+        setSeal(1, true);
+        fixture.awaitConvergence(0, 1, 2);
+        MediaId id = files.get(west.get(1)).addUpload(fixture.getUser(1).id(), 2000);
+        EventId eventId = citeFile(fixture.getUser(1), fixture.roomId(), id);
+        if (uploaderRedacts) {
+            fixture.redactEvent(1, eventId);
+        }
+        if (uploaderLeaves) {
+            fixture.setMembership(1, 1, "leave");
+        }
+        simulation.runFor(10_000);
+
+        assertThat(requestManifest(requesterIndex, 1, new MediaMessage.Reference(fixture.roomId(), eventId, id)))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void grantRevocationGoesOnlyToAServerThatCanAcknowledgeIt(boolean hasFeature) {
+        createSites(1, 10_000_000);
+        recordConnections(west.getFirst());
+        rewriteMessages(
+                east.getFirst(),
+                message -> message instanceof Message.Hello hello
+                        ? new Message.Hello(
+                                hello.features().stream()
+                                        .filter(name ->
+                                                hasFeature || !name.equals(MediaMessage.GrantRevocation.FEATURE))
+                                        .toList(),
+                                hello.siteName(),
+                                hello.run(),
+                                hello.release())
+                        : message);
+        startServers();
+        List<MediaId> revokedIds = new ArrayList<>();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.Media(MediaMessage.GrantRevocation revocation)) {
+                revokedIds.add(revocation.mediaId());
+            }
+        });
+        MediaId id = files.get(west.getFirst()).addUpload(fixture.getUser(0).id(), 2000);
+        assertThat(requestManifest(1, 0, MediaMessage.Reference.createUncited(id)))
+                .isEqualTo(MediaMessage.Status.AVAILABLE);
+
+        citeFile(fixture.getUser(0), fixture.roomId(), id);
+        simulation.runFor(60_000);
+
+        assertThat(revokedIds).hasSize(hasFeature ? 1 : 0);
+    }
+
     @Test
     void bannedServerGetsNoPartOfAFile() {
         createSites(1, 10_000_000);
@@ -321,6 +435,71 @@ class MediaTransferTest {
                 600_000,
                 () -> "retained files: "
                         + ids.stream().filter(forwarderFiles::isRetained).count());
+    }
+
+    private EventId setSeal(int targetIndex, boolean isSealed) {
+        SimulatedUser owner = fixture.getUser(0);
+        String stateKey = "user:" + fixture.getUser(targetIndex).id();
+        return simulation.awaitResult(owner.sendEvents(
+                fixture.roomId(),
+                List.of(owner.createBody(EventTypes.SEAL, stateKey, "{\"sealed\":" + isSealed + "}"))));
+    }
+
+    /** Records the connections of {@code source} to each peer, from its next start. */
+    private void recordConnections(SimulatedServer source) {
+        source.setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
+            @Override
+            public long poll() {
+                return delegate.poll();
+            }
+
+            @Override
+            public List<Effect> drainEffects() {
+                return delegate.drainEffects();
+            }
+
+            @Override
+            public void onSecured(long connectionId, ServerCertificate certificate) {
+                connectionIds
+                        .computeIfAbsent(certificate.name(), _ -> new ArrayList<>())
+                        .add(connectionId);
+                delegate.onSecured(connectionId, certificate);
+            }
+
+            @Override
+            public long onAccepted(ServerCertificate certificate, int roundTripMillis) {
+                long connectionId = delegate.onAccepted(certificate, roundTripMillis);
+                connectionIds
+                        .computeIfAbsent(certificate.name(), _ -> new ArrayList<>())
+                        .add(connectionId);
+                return connectionId;
+            }
+        });
+    }
+
+    /** Sends the request whether or not the requester shows the citation. */
+    private MediaMessage.Status requestManifest(int requesterIndex, int sourceIndex, MediaMessage.Reference reference) {
+        SimulatedServer requester = fixture.getServer(requesterIndex);
+        List<MediaMessage.Status> statuses = new ArrayList<>();
+        simulation.addFrameListener((_, target, sentFrame) -> {
+            if (target.equals(requester)
+                    && MessageCodec.decode(sentFrame) instanceof Message.Media(Reply reply)
+                    && reply.requestId() == INJECTED_REQUEST_ID) {
+                statuses.add(reply.status());
+            }
+        });
+        SimulatedServer source = fixture.getServer(sourceIndex);
+        // Another room keeps the two connected.
+        RoomId otherRoomId = simulation.awaitResult(fixture.getUser(sourceIndex).createRoom("public"));
+        simulation.awaitResult(fixture.getUser(requesterIndex).joinRoom(otherRoomId, source));
+        byte[] frame = MessageCodec.encode(
+                new Message.Media(new MediaMessage.ManifestRequest(INJECTED_REQUEST_ID, reference, 0)));
+        connectionIds
+                .get(requester.getName())
+                .forEach(
+                        id -> source.getProcess().runTask(() -> source.getNode().onFrame(id, frame)));
+        simulation.runUntil(() -> !statuses.isEmpty(), 30_000, () -> "no reply");
+        return statuses.getFirst();
     }
 
     private EventId citeFile(SimulatedUser user, RoomId roomId, MediaId id) {

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -75,6 +76,7 @@ public final class Sockets {
                 address,
                 new ServerBootstrap()
                         .channelFactory(() -> TcpOptions.openReceiveWindow(new EpollServerSocketChannel())),
+                new ChannelInboundHandlerAdapter(),
                 driver::acceptChannel);
     }
 
@@ -89,16 +91,16 @@ public final class Sockets {
             Consumer<SocketChannel> initializer) {
         ServerBootstrap bootstrap = new ServerBootstrap()
                 .channel(EpollServerSocketChannel.class)
-                .handler(acceptor)
                 .attr(ClientPoller.IS_CLIENT, true)
                 .childAttr(ClientPoller.IS_CLIENT, true);
-        return openListener(eventLoop, address, bootstrap, initializer);
+        return openListener(eventLoop, address, bootstrap, acceptor, initializer);
     }
 
     private static CompletableFuture<InetSocketAddress> openListener(
             EventLoop eventLoop,
             InetSocketAddress address,
             ServerBootstrap bootstrap,
+            ChannelInboundHandler acceptor,
             Consumer<SocketChannel> initializer) {
         CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
         ChannelFuture binding = bootstrap
@@ -109,6 +111,12 @@ public final class Sockets {
                         new ServerChannelRecvByteBufAllocator()
                                 .respectMaybeMoreData(false)
                                 .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel listener) {
+                        listener.pipeline().addLast(acceptor, new ShutdownFilter());
+                    }
+                })
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
@@ -124,5 +132,17 @@ public final class Sockets {
             }
         });
         return result;
+    }
+
+    /** Closes the connections that the last poll accepts. Netty would log a stack trace for each that it cannot register. */
+    private static final class ShutdownFilter extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            if (context.executor().isShuttingDown()) {
+                ((Channel) message).unsafe().closeForcibly();
+            } else {
+                context.fireChannelRead(message);
+            }
+        }
     }
 }
