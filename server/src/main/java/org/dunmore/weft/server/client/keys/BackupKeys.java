@@ -93,9 +93,9 @@ final class BackupKeys {
     @SuppressWarnings("StreamToIterable") // SlicedLoop iterates once.
     CompletableFuture<Summary> loadSummary(Backup backup) {
         Supplier<SummaryScan> currentScan = () -> scans.computeIfAbsent(backup, SummaryScan::new);
-        Stream<SummaryScan> steps = Stream.generate(currentScan).takeWhile(scan -> !scan.isFinished);
-        return SlicedLoop.runActions(context, steps::iterator, SummaryScan::readPage)
-                .thenApply(_ -> currentScan.get().summary);
+        Iterable<SummaryScan> steps = () ->
+                Stream.generate(currentScan).takeWhile(scan -> !scan.isFinished).iterator();
+        return SlicedLoop.runActions(context, steps, SummaryScan::readPage).thenApply(_ -> currentScan.get().summary);
     }
 
     @Nullable
