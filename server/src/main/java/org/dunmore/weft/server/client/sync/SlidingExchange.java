@@ -66,6 +66,14 @@ final class SlidingExchange implements SyncExchange {
         RoomList rooms = new RoomList(services, user, request.collectSpaceIds());
         Set<RoomId> inviteRoomIds = new HashSet<>(subscriptions.keySet());
         Map<Room, RoomConfig> configs = selectRooms(rooms, inviteRoomIds);
+        // The client shows an invite or a knock until it gets the room, so the join arrives whatever the ranges.
+        Map<RoomId, Integer> sentInvites = state.token().invites();
+        for (RoomId roomId : sentInvites.keySet()) {
+            Room room = services.timeline().rooms().findRoom(roomId);
+            if (room != null && user.roomNumbers.contains(room.getNumber()) && isJoined(room)) {
+                configs.computeIfAbsent(room, this::getDepartureConfig);
+            }
+        }
         Map<Integer, RoomProgress> progressByRoom = new LinkedHashMap<>();
         optionsByRoom.clear();
         configs.forEach((room, config) -> {
@@ -100,7 +108,7 @@ final class SlidingExchange implements SyncExchange {
                 since.replaceProgress(
                         request.hasAccountData() && !state.hasAccountData() ? 0 : since.streamPosition(),
                         progressByRoom,
-                        since.invites()),
+                        sentInvites),
                 SyncOptions.fromConfig(
                         new RoomConfig(
                                 0,
@@ -110,7 +118,7 @@ final class SlidingExchange implements SyncExchange {
                 new IntArrayList(progressByRoom.keySet()),
                 optionsByRoom::get,
                 roomId -> inviteRoomIds.contains(roomId)
-                        || since.invites().containsKey(roomId)
+                        || sentInvites.containsKey(roomId)
                         || mayHoldRoom(roomId)
                         || optionsByRoom.containsKey(services.timeline().rooms().findRoom(roomId)));
     }
@@ -126,6 +134,9 @@ final class SlidingExchange implements SyncExchange {
         Map<RoomId, SlidingState.SentRoom> sentRooms =
                 sections.isEmpty() && narrowedRooms.isEmpty() ? state.sentRooms() : new HashMap<>(state.sentRooms());
         narrowedRooms.forEach(sentRooms::put);
+        // The batch drops the invite of a joined room from its token, also if it has deferred that room.
+        Map<RoomId, Integer> sentInvites = new HashMap<>(state.token().invites());
+        sentInvites.keySet().removeAll(sections.closedRooms.keySet());
         Stream.concat(sections.joinedRooms.stream(), sections.leftRooms.stream())
                 .map(RoomUpdate::toDelta)
                 .forEach(delta -> {
@@ -137,18 +148,20 @@ final class SlidingExchange implements SyncExchange {
                     long descriptionHash =
                             response.addRoom(delta, isInitial, isDirect, sentRooms.get(delta.getRoomId()));
                     if (isInitial || !options.resendsRoom()) {
+                        sentInvites.remove(delta.getRoomId());
                         sentRooms.put(
                                 delta.getRoomId(),
                                 new SlidingState.SentRoom(requireNonNull(options.config()), isDirect, descriptionHash));
                     }
                 });
+        sentInvites.putAll(token.invites());
         sections.isRolledBack = isImmediate() && state.origin() == SlidingState.Origin.ROLLED_BACK;
         String position = connections.saveState(
                 viewer,
                 request.connectionId(),
                 new SlidingState(
                         state.origin(),
-                        token,
+                        token.replaceProgress(token.streamPosition(), token.pendingRooms(), sentInvites),
                         sentRooms,
                         subscriptions,
                         listCounts,

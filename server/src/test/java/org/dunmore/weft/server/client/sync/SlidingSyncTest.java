@@ -116,6 +116,56 @@ class SlidingSyncTest extends TwoServerRoom {
         assertThat(client.syncOnce().get("rooms")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"invite", "knock", "expired", "rejoin"})
+    void joinThatEndsASentInviteOrKnockArrivesOutsideTheRange(String variant) {
+        RoomId other = creator.createRoom();
+        if (variant.equals("rejoin")) {
+            alice.joinRoom(other);
+            client.catchUp();
+            alice.setMembership(other, alice, "leave");
+        }
+        if (variant.equals("knock")) {
+            creator.setState(other, "m.room.join_rules", "", "{'join_rule':'knock'}");
+            alice.setMembership(other, alice, "knock");
+        } else {
+            creator.setMembership(other, alice, "invite");
+        }
+        client.catchUp();
+        if (variant.equals("expired")) {
+            client.position += "0";
+        } else if (variant.equals("knock")) {
+            creator.setMembership(other, alice, "invite");
+        }
+
+        alice.joinRoom(other);
+        creator.sendText(room, "moves this room to index 0");
+
+        assertThat(client.syncRoom(other).path("membership").asString("")).isEqualTo("join");
+        creator.sendText(other, "outside the range");
+        creator.sendText(room, "moves this room to index 0");
+        assertThat(client.syncOnce().get("rooms").propertyNames()).containsExactly(room.toString());
+        alice.setMembership(other, alice, "leave");
+        assertThat(client.syncRoom(other).path("membership").asString("")).isEqualTo("leave");
+    }
+
+    @Test
+    void joinsThatExceedOneResponseAllEndTheirInvites() {
+        client.body = "{'lists':{'invites':{'filters':{'is_invite':true},'timeline_limit':50}}}";
+        List<RoomId> roomIds = Stream.generate(creator::createRoom).limit(3).toList();
+        for (RoomId roomId : roomIds) {
+            creator.setMembership(roomId, alice, "invite");
+            creator.sendTexts(roomId, "x".repeat(60_000), 40);
+        }
+        client.catchUp();
+
+        roomIds.forEach(alice::joinRoom);
+
+        assertThat(client.syncOnce().get("rooms").size()).isBetween(1, 2);
+        client.catchUp();
+        roomIds.forEach(roomId -> assertThat(client.getTexts(roomId).size()).isPositive());
+    }
+
     @Test
     void newConnectionListsARoomFromWhichTheUserWasBanned() {
         creator.setMembership(room, alice, "ban");
