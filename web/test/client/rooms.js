@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { clickButton, saveScreenshot, waitUntil } from "../fixture.js";
-import { confirmAction, findMessage, findPerson, pages, sendText } from "../pages.js";
+import { confirmAction, findMessage, findPerson, pages, selectRoom, sendText } from "../pages.js";
 
 const MARKUP = '<img src=x onerror="window.isCompromised=true"><script>window.isCompromised=true</script>';
 
@@ -179,4 +179,57 @@ test("a search for rooms asks a server whose last contact failed", async () => {
   await clickButton(page, "Search");
   await page.locator("#directory").getByText("Healed").waitFor();
   assert.equal(await page.getByText("No answer from").count(), 0);
+});
+
+test("a write at the storage quota deletes only the largest cached page of events", async () => {
+  const [user] = await pages.registerUsers(0);
+  const bodiesByName = { Small: "short report", Large: "long report ".repeat(4000), Open: "third report" };
+  for (const [name, body] of Object.entries(bodiesByName)) await user.sendText(await user.createRoom(name), body);
+  const page = await pages.logInUser(user);
+  for (const name of Object.keys(bodiesByName)) {
+    await selectRoom(page, name);
+    await findMessage(page, "report").waitFor();
+  }
+  await page.evaluate(() => {
+    dispatchEvent(new Event("pagehide"));
+    for (let length = 1 << 23; length > 0; length >>= 1) {
+      try {
+        localStorage.setItem(`filler${length}`, "x".repeat(length));
+      } catch {}
+    }
+  });
+  page.link.setUp(false);
+
+  await sendText(page, "unsent text");
+  await findMessage(page, "unsent text").waitFor();
+  await page.goto("about:blank");
+  await page.goto(page.link.url);
+
+  await page.locator("#room-list .room").first().waitFor();
+  assert.equal(await page.locator("#room-list .room").count(), 3);
+  await selectRoom(page, "Small");
+  await findMessage(page, "short report").waitFor();
+  await selectRoom(page, "Open");
+  await findMessage(page, "unsent text").waitFor();
+});
+
+test("a long word is laid out in parts, and keeps its text", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Words");
+  const word = "\u0639\u064e\u{1f4a7}".repeat(1000);
+  await user.sendText(roomId, `${word} https://camp.test/${word}`);
+  await user.callApi("PUT", `/rooms/${roomId}/state/m.room.topic/`, { topic: word });
+
+  const page = await pages.openRoom(user, "Words");
+
+  assert.equal(await findMessage(page, "camp.test").locator(".text").innerText(), `${word} https://camp.test/${word}`);
+  const texts = await page.evaluate(() => {
+    const walker = document.createTreeWalker(document.body, NodeFilter.SHOW_TEXT);
+    const values = [];
+    while (walker.nextNode()) values.push(walker.currentNode.data);
+    return values;
+  });
+  assert.ok((await page.locator("#room-topic").boundingBox()).height < 40, "the topic has one line");
+  assert.ok(Math.max(...texts.map((text) => text.length)) < 500);
+  assert.ok(texts.every((text) => text.isWellFormed() && !/^\p{M}/u.test(text)));
 });

@@ -1,6 +1,6 @@
 import { ENCRYPTION_TYPE, MEMBER_TYPE, POWER_TYPE, REACTION_TYPE, SEAL_TYPE } from "./events.js";
 import { Room } from "./room.js";
-import { listValues, ownUserId, writeValue } from "./storage.js";
+import { listValues, ownUserId, readValue, writeValue } from "./storage.js";
 import { TOMBSTONE_TYPE } from "./upgrades.js";
 
 /** Entries of another format are ignored. */
@@ -17,15 +17,27 @@ const STATE_TYPES = [
 ];
 
 /**
- * Stores what the page needs to show `room` without a connection.
+ * Stores what the page needs to show `room` without a connection. Its events are a value of their own, so that the room
+ * stays listed after their eviction. They are written first, so that they never outlast the room's entry.
  * @param {Room} room
  */
 export function saveRoom(room) {
   const timeline = room.timeline.createSnapshot();
-  const userIds = new Set([ownUserId, ...room.heroIds, ...timeline.events.map((event) => event.sender)]);
-  const members = [...userIds].flatMap(
-    (userId) => room.state.getEvent(MEMBER_TYPE, userId) ?? room.historicState.getEvent(MEMBER_TYPE, userId) ?? [],
-  );
+  /** @param {string[]} userIds */
+  const listMembers = (userIds) =>
+    [...new Set(userIds)].flatMap(
+      (userId) => room.state.getEvent(MEMBER_TYPE, userId) ?? room.historicState.getEvent(MEMBER_TYPE, userId) ?? [],
+    );
+  writeValue("cachedEvents", room.id, {
+    timeline,
+    senders: listMembers(timeline.events.map((event) => event.sender)),
+    holders: room.network.createSnapshot(),
+    reactions: [...room.reactions.listsByTargetId],
+    arrivalTimes: [...room.late.arrivalTimesById],
+    lastSyncedEventId: room.lastSyncedEventId,
+    syncedEndIndex: room.syncedEndIndex,
+    ...room.late.createSnapshot(),
+  });
   writeValue("cache", room.id, {
     format: FORMAT,
     id: room.id,
@@ -33,34 +45,33 @@ export function saveRoom(room) {
     heroIds: room.heroIds,
     isJoinCanceled: room.isJoinCanceled,
     memberBeforeInvite: room.memberBeforeInvite,
-    state: [...STATE_TYPES.flatMap((type) => room.state.listEvents(type)), ...members],
-    timeline,
-    holders: room.network.createSnapshot(),
+    state: [
+      ...STATE_TYPES.flatMap((type) => room.state.listEvents(type)),
+      ...listMembers([ownUserId, ...room.heroIds]),
+    ],
     unreadCount: room.unread.count,
     lastArrival: room.unread.lastArrival,
-    reactions: [...room.reactions.listsByTargetId],
-    arrivalTimes: [...room.late.arrivalTimesById],
-    lastSyncedEventId: room.lastSyncedEventId,
-    syncedEndIndex: room.syncedEndIndex,
-    ...room.late.createSnapshot(),
   });
 }
 
 /** @param {string} roomId */
 export function deleteRoom(roomId) {
+  writeValue("cachedEvents", roomId, null);
   writeValue("cache", roomId, null);
 }
 
 export function loadRooms() {
   return listValues("cache")
     .filter((entry) => entry.format === FORMAT)
-    .map((entry) => {
+    .map((roomEntry) => {
+      // Earlier releases stored the events in the room's entry.
+      const entry = roomEntry.timeline ? roomEntry : { ...readValue("cachedEvents", roomEntry.id), ...roomEntry };
       const room = new Room(entry.id, entry.section);
       room.isFromCache = true;
       room.heroIds = entry.heroIds;
       room.isJoinCanceled = entry.isJoinCanceled === true;
       room.memberBeforeInvite = entry.memberBeforeInvite;
-      room.state.applyEvents(entry.state);
+      room.state.applyEvents([...(entry.senders ?? []), ...entry.state]);
       Object.assign(room.timeline, entry.timeline);
       // Earlier releases cached reactions as rows.
       room.timeline.events = room.timeline.events.filter((event) => event.type !== REACTION_TYPE);

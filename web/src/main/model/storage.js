@@ -2,9 +2,14 @@
 import { notifyChange } from "./changes.js";
 
 /** @typedef {{user_id: string, device_id: string, access_token: string, createsKeys?: boolean}} Session */
-/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "cache" | "encrypted" | "device" | "inbox" | "revision" | "boot"} Category */
+/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "cache" | "cachedEvents" | "encrypted" | "device" | "inbox" | "revision" | "boot"} Category */
 
 const SESSION_KEY = "weft.session";
+/**
+ * The values that can be loaded again, in the order of their eviction.
+ * @type {Category[]}
+ */
+const CACHE_CATEGORIES = ["cachedEvents", "cache"];
 
 const storedSession = localStorage.getItem(SESSION_KEY);
 
@@ -39,7 +44,7 @@ export function startSession(newSession) {
 export function endSession(noticeKey) {
   if (isSessionCurrent()) {
     localStorage.removeItem(SESSION_KEY);
-    deleteValues("cache");
+    deleteValues(...CACHE_CATEGORIES);
   }
   session = null;
   logoutNoticeKey = noticeKey;
@@ -79,7 +84,7 @@ export function listValues(category) {
 }
 
 /**
- * Stores a value of the user, or deletes it if it is null. If the quota is exceeded, the cache is deleted to make room.
+ * Stores a value of the user, or deletes it if it is null. At the quota, cached values are evicted until it fits.
  * @param {Category} category
  * @param {string} name
  * @param {unknown} value
@@ -87,13 +92,37 @@ export function listValues(category) {
 export function writeValue(category, name, value) {
   if (!isSessionCurrent()) return;
   const key = getPrefix(category) + name;
-  try {
-    if (value === null) localStorage.removeItem(key);
-    else localStorage.setItem(key, JSON.stringify(value));
-  } catch {
-    deleteValues("cache");
-    if (category !== "cache") localStorage.setItem(key, JSON.stringify(value));
+  if (value === null) return localStorage.removeItem(key);
+  const text = JSON.stringify(value);
+  /** @type {string[] | undefined} */
+  let evictableKeys;
+  for (;;) {
+    try {
+      return localStorage.setItem(key, text);
+    } catch (error) {
+      evictableKeys ??= listEvictableKeys(key, text.length);
+      const evictedKey = evictableKeys.shift();
+      if (!evictedKey) throw error;
+      localStorage.removeItem(evictedKey);
+      if (evictedKey === key) return;
+    }
   }
+}
+
+/**
+ * Returns the keys of the cache by category, and there with the longest value first.
+ * @param {string} writtenKey it counts with `writtenLength`, if it belongs to the cache
+ * @param {number} writtenLength
+ */
+function listEvictableKeys(writtenKey, writtenLength) {
+  const keys = [...new Set([...Object.keys(localStorage), writtenKey])];
+  return CACHE_CATEGORIES.flatMap((category) =>
+    keys
+      .filter((key) => key.startsWith(getPrefix(category)))
+      .map((key) => ({ key, length: key === writtenKey ? writtenLength : (localStorage.getItem(key)?.length ?? 0) }))
+      .sort((first, second) => second.length - first.length)
+      .map(({ key }) => key),
+  );
 }
 
 /** @param {Category[]} categories */

@@ -6,8 +6,28 @@ import { language } from "../text/translate.js";
 /** @type {{preact: typeof import("preact"), preactHooks: typeof import("preact/hooks")}} */
 const { preact, preactHooks } = /** @type {any} */ (globalThis);
 
-export const { Component, createRef, Fragment, h, render } = preact;
+export const { Component, createRef, Fragment, render } = preact;
 export const { useEffect, useLayoutEffect, useRef, useState } = preactHooks;
+
+/** A part of a long word. It extends to the end of a grapheme cluster of ordinary length. */
+const WORD_PART = /([^ \t\n]{200}(?:\p{M}|\p{Emoji_Modifier}|\u200d\S){0,32})/u;
+
+/** Preact's `h`, with a line break opportunity after each WORD_PART in the text of an element. */
+export const h = /** @type {typeof preact.h} */ (
+  (/** @type {any} */ type, /** @type {any} */ props, /** @type {unknown[]} */ ...children) =>
+    preact.h(type, props, .../** @type {any[]} */ (typeof type === "string" ? children.map(splitLongWords) : children))
+);
+
+/**
+ * Chromium shapes the remainder of a word again for each line that it fills, which takes time quadratic in its length.
+ * @param {unknown} child
+ * @returns {unknown}
+ */
+function splitLongWords(child) {
+  if (Array.isArray(child)) return child.map(splitLongWords);
+  if (typeof child !== "string" || !WORD_PART.test(child)) return child;
+  return child.split(WORD_PART).flatMap((part, index) => (index % 2 === 0 ? [part] : [part, preact.h("wbr", null)]));
+}
 
 /**
  * Returns a component that renders again only when one of its properties or the language has changed.
