@@ -16,6 +16,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.mailbox.MailboxHandler;
+import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -331,6 +332,22 @@ class RemoteKeysTest {
     void unconfirmedUserGetsNoEmptyListAfterADataLoss() {
         mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
         ApiFixture.runOnLoop(() -> server.gateway.mayRowsReturn = true);
+
+        JsonNode response = amal.queryKeys(bo.user.id);
+
+        assertThat(response.get("device_keys")).isEmpty();
+        assertThat(response.get("failures").propertyNames()).containsExactly("b.test");
+    }
+
+    @Test
+    void userOfAnUncomparedServerGetsNoEmptyListAfterAnAcceptedDataLoss() {
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+        ApiFixture.runOnLoop(() -> server.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public RecoveryStatus getStatus() {
+                return new RecoveryStatus(null, false, 0, 0, List.of("b.test"));
+            }
+        });
 
         JsonNode response = amal.queryKeys(bo.user.id);
 

@@ -137,10 +137,8 @@ final class KeyQueries {
                 || remoteKeys.isKeyless(userId)
                 || availability == Availability.REACHABLE
                 || availability == Availability.UNSUPPORTED;
-        // After a data loss, an empty list could delete the devices that the client has from a lost record.
-        if (isKnown
-                || (availability == Availability.UNREACHABLE
-                        && !context.gateway().getServerLog().mayRowsReturn())) {
+        // An empty list would delete the devices that the client has from a lost record.
+        if (isKnown || (availability == Availability.UNREACHABLE && !mayHaveLostRecord(userId))) {
             addUserKeys(
                     response,
                     requesterId,
@@ -152,6 +150,16 @@ final class KeyQueries {
             addFailure(response, userId);
         }
         return byteCount;
+    }
+
+    /** The acceptance of a data loss ends the wait for the user's server, but returns none of that server's records. */
+    private boolean mayHaveLostRecord(String userId) {
+        return context.gateway().getServerLog().mayRowsReturn()
+                || context.gateway()
+                        .getRecovery()
+                        .getStatus()
+                        .uncomparedServerNames()
+                        .contains(Identifiers.getServerName(userId));
     }
 
     /** A remote device whose server issues no key in time gets its replicated fallback key. */
