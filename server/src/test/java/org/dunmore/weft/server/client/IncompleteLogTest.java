@@ -215,6 +215,23 @@ class IncompleteLogTest {
                 .isEqualTo(503);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "lookups wait only for the replicas that the roster names",
+            withExceptions = AssertionError.class)
+    void aliasThatOnlyAnUnknownReplicaHoldsIsNotDenied() {
+        amal.user
+                .put("/directory/room/#ward:a.test", "{'room_id':'" + roomId + "'}")
+                .assertOk();
+        ApiFixture restored = restoreBackup();
+        ApiFixture.runOnLoop(() -> {
+            restored.gateway.mayLackRows = false;
+            restored.gateway.mayRowsReturn = true;
+        });
+
+        assertThat(amal.user.get("/directory/room/#ward:a.test").status()).isNotEqualTo(404);
+    }
+
     private void assertCompleteOrRetryableAfterRestore(String path, String lostText) {
         if (!amal.user.get(path).body().toString().contains(lostText)) {
             throw new IllegalStateException(path + " lacks " + lostText + " before the restore");
