@@ -1,8 +1,11 @@
-# A gap stays on a collapsed link while a wide one is idle (open)
+# A gap stayed on a collapsed link while a wide one was idle
 
-- **Found by** fault scenarios on real servers. The simulator shows it: four seeds took 31, 41, 43 and 79 s, for a floor of 6.4 s.
-- **Cause.** In the slowest seed, a fetch had overtaken a tree edge, which was therefore paused. The fetch's link then fell to 30 kbit/s, and the edge's rose to 5 Mbit/s.
-  A pause lasts while any stream reports the gap, however slowly that arrives, and `RoomFetcher` takes no link with a stream as a candidate. The wide link was idle for 40 s.
-- **What failed.** Letting `RoomFetcher.isLinkUnused` add links to metered peers: that seed then took 69 s.
-- **Not tried.** Ending a pause when the gap needs over 30 s more and the edge's link shows no queue. It could add copies on thin links, so it needs a sweep of camps.
-- **Test.** `LateHealTest.gapLeavesACollapsedLinkOfAMeteredSite`.
+- **Found by** fault scenarios on real servers. The simulator shows it: four seeds took 29, 32, 51 and 65 s, for a floor of 6.4 s.
+- **Cause.** A fetch had overtaken a tree edge, which was therefore paused. The fetch's link then fell to 30 kbit/s, and the edge's rose to 5 Mbit/s.
+  A pause lasted while any stream reported the gap, however slowly that arrived, and `RoomFetcher` took no peer with a stream as a candidate.
+- **Fix.** A paused stream from another site does not keep its peer from being a candidate. The usual timeouts count from the pause, and a fetch replaces the stream.
+  The same seeds take 29, 32, 41 and 37 s.
+- **What failed.** Letting `RoomFetcher.isLinkUnused` add links to metered peers: the slowest seed then took 69 s.
+- **Test.** `LiveSubscriptionTest.pausedParentResumesIfTheOtherSourceBecomesSlow`, which takes 23 s, and timed out at 60 s before.
+- **Cost.** A paused edge can cause the needless fetches that any other peer can, with the same backoff.
+- **Still open.** While a slow link is reported, the wide one stays idle for 15 to 20 s. `LateHealTest.gapLeavesACollapsedLinkOfAMeteredSite` expects 23 s in all.

@@ -192,7 +192,7 @@ public final class FetchSource {
         return state == State.UNCONFIRMED;
     }
 
-    long getStartMillis() {
+    public long getStartMillis() {
         return startMillis;
     }
 

@@ -89,6 +89,7 @@ public final class Peer {
     private int distanceClass = -1;
     private long deliveredEventCount;
     private long packChunkBytes;
+    private long lastGapPackMillis = Scheduler.DISTANT_PAST;
     private long penaltyEndMillis = Scheduler.DISTANT_PAST;
     private final String name;
     private final long nameHash;
@@ -311,6 +312,15 @@ public final class Peer {
         if (hasFailed()) {
             blockedPath.recordIndirectEvent(now);
         }
+    }
+
+    /** Records that a large pack of new events from the peer has been stored, in any room. */
+    public void recordGapPack(long now) {
+        lastGapPackMillis = now;
+    }
+
+    public long getLastGapPackMillis() {
+        return lastGapPackMillis;
     }
 
     public void recordDeliveredEvents(int eventCount) {

@@ -103,6 +103,11 @@ final class RoomFetcher implements Subscription.Listener {
             anyMissing = true;
             Subscription subscription = link.getSubscription();
             InboundStream stream = subscription.getInbound();
+            if (stream != null && link.getPeer().isShared() && stream.ranges.getMode() == InboundRanges.Mode.PAUSED) {
+                // The source that overtook this one may become slow, so the peer is a candidate as if it had no stream.
+                missingSinceMillis = Math.max(missingSinceMillis, stream.ranges.getRequestMillis());
+                stream = null;
+            }
             if (stream != null) {
                 if (stream.ranges.getMode() == InboundRanges.Mode.FOLLOWING) {
                     checkOwnStream(link, missingSinceMillis, now);

@@ -376,6 +376,7 @@ public final class Subscription implements InboundStream.Listener {
         boolean gapPack = byteCount >= PackSizes.MIN_GAP_PACK_BYTES;
         stream.recordPack(useful, byteCount);
         if (useful && gapPack) {
+            peer.recordGapPack(now);
             listener.handleGapPack(peer, newCount, byteCount / eventCount, now);
         }
         if (source.recordPack(useful, now)) {
@@ -495,6 +496,13 @@ public final class Subscription implements InboundStream.Listener {
             return Scheduler.NEVER;
         }
         overtaken = overtaken && streams.isStoringGap();
+        if (inbound != null
+                && inbound.ranges.getMode() == InboundRanges.Mode.PAUSED
+                && source.isActive()
+                && source.getStartMillis() > inbound.ranges.getRequestMillis()) {
+            // A fetch replaces the paused stream, whose peer assumes that other sources deliver their ranges.
+            cancelInbound();
+        }
         if (inbound != null && inbound.ranges.getMode() == InboundRanges.Mode.PAUSED) {
             if (!overtaken && now - inbound.ranges.getRequestMillis() >= UpdateTimer.BUSY_INTERVAL_MILLIS) {
                 finishRanges();

@@ -20,11 +20,10 @@ class LateHealTest {
         assertThat(result.listMisses()).as(result.formatLine()).doesNotContain(SweepResult.Check.P4);
     }
 
-    /** Four seeds took 31 to 79 s. Which of them exceed P4's 60 s changes with any timing, so the limit is lower. */
+    /** Six seeds take 23 to 41 s. The limit is the heal target, not P4's 60 s. */
     @Test
     @ExpectedToFail(
-            value =
-                    "a paused tree edge on a wide link stays paused while a fetch over a collapsed link brings any bytes",
+            value = "while a collapsed link is reported as slow, a fetch over a wide link waits for two turns",
             withExceptions = AssertionError.class)
     void gapLeavesACollapsedLinkOfAMeteredSite() {
         Scenario scenario = ScenarioParser.parseScenario("""

@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
@@ -24,6 +25,34 @@ class LiveSubscriptionTest {
             withExceptions = AssertionError.class)
     void gapFromAnotherSourceKeepsTheSubscriptionToAParentOfAnEarlierRelease() {
         assertThat(countUnsubscribes(false)).isZero();
+    }
+
+    /** The links to server 2 exchange their rates once the fetch has overtaken the parent. The gap takes 10 s at 5 Mbit/s. */
+    @Test
+    void pausedParentResumesIfTheOtherSourceBecomesSlow() {
+        TreeFixture fixture = new TreeFixture("abc")
+                .addLink("ab", 100_000_000, 10)
+                .addLink("ac", 100_000, 100)
+                .addLink("bc", 5_000_000, 300);
+        Simulation simulation = fixture.simulation;
+        RoomId roomId = fixture.startServers().createRankedRoom(0, 1, 2);
+        fixture.cutSites("ab", "c");
+        simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 2000, 5000));
+        simulation.runFor(30_000);
+        AtomicBoolean isPaused = new AtomicBoolean();
+        simulation.addFrameListener((source, target, frame) -> isPaused.compareAndSet(
+                false,
+                source.getIndex() == 2
+                        && target.getIndex() == 0
+                        && MessageCodec.decode(frame) instanceof Message.RangeRequest request
+                        && request.action() == Message.RangeAction.PAUSE));
+        fixture.network.healNetwork();
+        simulation.runUntil(isPaused::get, 60_000, () -> "the parent is not paused");
+
+        fixture.addLink("ac", 5_000_000, 100).addLink("bc", 100_000, 300);
+
+        assertThat(simulation.awaitConvergence(roomId, simulation.getServers()))
+                .isLessThan(Simulation.CONVERGENCE_MILLIS);
     }
 
     /** Returns how often server 2 unsubscribes from server 0 during a heal. */
