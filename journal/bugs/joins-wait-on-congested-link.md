@@ -11,6 +11,8 @@ With the handshake and the history, one copy each is about 45 s of the link. Con
 |---|---|
 | The copy waits for grants, as a gap or as background work | 117 to 158. Without labels each new server counts as a site, so no scheduler sees the whole link |
 | A stalled source is replaced only after 30 s | 106 to 113, with half the records |
+| New servers no longer [send the directory back](new-server-echoes-directory.md), which is the present code | 109 to 116 (two seeds), against 114 to 139 |
+| Also, a source counts as stalled only if it answers a ping before its next record | 111 to 120, and 18 to 21 joins fail, as before |
 | No copy crosses the link at all (one seed) | 51, so a deferred copy would leave 9 s |
 
 **Not built.** A deadline for the join would only turn late joins into failed ones. The servers of a new site would have to find each other first and share one copy, which the protocol cannot do before they have the directory.

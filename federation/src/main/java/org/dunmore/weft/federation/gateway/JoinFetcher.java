@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.gateway;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.reconcile.Subscription;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +84,10 @@ public final class JoinFetcher {
     /** How long all sources together may bring no event, plus the time that their bytes take at 8 kbit/s. */
     private static final long EVENTLESS_TIMEOUT_MILLIS = 100_000;
 
-    /** A request without a new event for this long gets a retryable error, because unverified bytes can extend its fetch. */
+    /**
+     * A request gets a retryable error after this long without a new event of its room, or a stored pack of another
+     * room from its source, because unverified bytes can extend its fetch.
+     */
     private static final long RESPONSE_TIMEOUT_MILLIS = 115_000;
 
     private static final int SLOW_LINK_BYTES_PER_MILLISECOND = 1;
@@ -228,6 +233,10 @@ public final class JoinFetcher {
         private final Set<Peer> timedOutPeers = new HashSet<>();
 
         private final ArrayDeque<Peer> candidates = new ArrayDeque<>();
+
+        /** The named servers whose descriptors have not arrived. */
+        private final List<String> unknownServers = new ArrayList<>();
+
         private final Set<Peer> triedPeers = new HashSet<>();
         private final Set<Peer> answeredPeers = new HashSet<>();
 
@@ -266,6 +275,9 @@ public final class JoinFetcher {
         /** A source that was given up in the middle of a pack. */
         private @Nullable Peer slowSource;
 
+        /** The source of the latest attempt. */
+        private @Nullable Peer lastSource;
+
         private int attemptNumber;
 
         Join(RoomId roomId, String userId, List<String> invitingServers, List<String> otherServers) {
@@ -293,7 +305,7 @@ public final class JoinFetcher {
                 }
                 if (getRoomLength() > roomLength) {
                     scheduleResponseCheck(getRoomLength(), now);
-                } else if (now - sinceMillis < RESPONSE_TIMEOUT_MILLIS) {
+                } else if (now - Math.max(sinceMillis, getSourcePackMillis()) < RESPONSE_TIMEOUT_MILLIS) {
                     scheduleResponseCheck(roomLength, sinceMillis);
                 } else {
                     future.completeExceptionally(new RemoteFailureException(
@@ -301,6 +313,12 @@ public final class JoinFetcher {
                             "the history of room " + roomId + " is still being fetched; repeat the join"));
                 }
             });
+        }
+
+        /** Returns when the source of the room's running fetch last delivered a large pack of any room. */
+        private long getSourcePackMillis() {
+            Peer source = requireNonNull(joinsByRoom.get(roomId)).element().lastSource;
+            return source == null ? Scheduler.DISTANT_PAST : source.getLastGapPackMillis();
         }
 
         void startJoin() {
@@ -340,15 +358,41 @@ public final class JoinFetcher {
                     .map(peers.getDirectory()::findPeer)
                     .filter(Objects::nonNull)
                     .forEach(ordered::add);
-            anyUnreachable = ordered.size() < new HashSet<>(candidateServers).size();
+            candidateServers.stream()
+                    .filter(name -> peers.getDirectory().findPeer(name) == null)
+                    .distinct()
+                    .limit(MAX_CANDIDATES)
+                    .forEach(unknownServers::add);
             ordered.addAll(replica == null ? List.of() : replica.listAdmittingPeers());
             peers.getConnections().forEach(connection -> ordered.add(connection.getPeer()));
             ordered.removeIf(peer -> peer.getName().equals(context.getServerName()));
             ordered.stream().limit(MAX_CANDIDATES).forEach(candidates::add);
         }
 
+        /** Puts first the named servers whose descriptors have arrived since {@link #collectCandidates}. */
+        private void queueNewlyKnownServers() {
+            for (String name : List.copyOf(unknownServers).reversed()) {
+                Peer peer = peers.getDirectory().findPeer(name);
+                if (peer != null) {
+                    unknownServers.remove(name);
+                    if (!triedPeers.contains(peer) && !candidates.contains(peer)) {
+                        candidates.addFirst(peer);
+                    }
+                }
+            }
+        }
+
+        private boolean awaitsDescriptor() {
+            return !unknownServers.isEmpty()
+                    && !forbiddenByNamedServer
+                    && !isLastServer()
+                    && peers.getDirectory().isFetching()
+                    && context.scheduler().getNow() - requestMillis < SLOW_SOURCE_TIMEOUT_MILLIS;
+        }
+
         private void tryNextCandidate() {
             attemptNumber++;
+            queueNewlyKnownServers();
             if (isJoined(roomId)) {
                 finishJoin(null);
             } else if (isCanceled) {
@@ -364,7 +408,7 @@ public final class JoinFetcher {
                 unreachedPeers.remove(candidates.element());
                 refusingPeers.remove(candidates.element());
                 awaitConnection(candidates.remove(), context.scheduler().getNow());
-            } else if (mayRetry()) {
+            } else if (mayRetry() || awaitsDescriptor()) {
                 unreachedPeers.forEach(peer -> peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED));
                 unreachedPeers.stream().filter(Peer::isConnected).findFirst().ifPresent(candidates::add);
                 context.scheduler().scheduleAction(context.scheduler().getNow() + POLL_MILLIS, this::tryNextCandidate);
@@ -377,7 +421,7 @@ public final class JoinFetcher {
                         RemoteFailureException.Reason.FORBIDDEN, userId + " may not join " + roomId));
             } else if (isLastServer()) {
                 finishJoin(null);
-            } else if (anyUnreachable) {
+            } else if (anyUnreachable || !unknownServers.isEmpty()) {
                 finishJoin(
                         new RemoteFailureException(RemoteFailureException.Reason.UNREACHABLE, describeUnreachable()));
             } else {
@@ -487,6 +531,7 @@ public final class JoinFetcher {
                 RoomLink link = replicator.openReplica(roomId).getLink(peer);
                 Connection connection = requireNonNull(peer.getConnection());
                 int startLength = getRoomLength();
+                lastSource = peer;
                 link.getSubscription().fetchForJoin(userId, status -> {
                     boolean broughtEvents = getRoomLength() > startLength;
                     progressMillis = broughtEvents ? context.scheduler().getNow() : progressMillis;

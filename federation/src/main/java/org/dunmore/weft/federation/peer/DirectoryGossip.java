@@ -17,8 +17,8 @@ final class DirectoryGossip {
     /** A changed digest is sent with one heartbeat in this many, so that peers do not all answer at once. */
     private static final int DIGEST_PERIOD = 5;
 
-    /** More new records at once mean that this server is catching up. A digest then finds the peers that lack them too. */
-    private static final int MAX_FORWARDED_RECORDS = 8;
+    /** A full message of a transfer means that this server is catching up. A digest then finds the peers that lack it too. */
+    private static final int MAX_FORWARDED_RECORDS = DirectoryTransfer.RECORDS_PER_MESSAGE - 1;
 
     /** Every server passes a new descriptor on, so more would only multiply the copies on the links between sites. */
     private static final int SHARED_PATH_FANOUT = 3;

@@ -7,7 +7,7 @@ import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 /** Encodes directory records only as fast as a connection takes them, so that a seed holds no copy for each new server. */
 final class DirectoryTransfer implements Connection.StreamWorker {
     /** About 4 KB, so that the receiver sees progress on a slow link. */
-    private static final int RECORDS_PER_MESSAGE = 8;
+    static final int RECORDS_PER_MESSAGE = 8;
 
     private final Connection connection;
     private final List<byte[]> records;

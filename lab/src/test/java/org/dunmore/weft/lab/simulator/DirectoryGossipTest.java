@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message.Busy;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+import org.dunmore.weft.federation.wire.Message.DirectorySummary;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,28 @@ class DirectoryGossipTest {
 
         assertThat(newServer.getNode().getPeerStatuses()).hasSameSizeAs(others);
         assertThat(recordCount).hasValueLessThan(others.size() * 3 / 2);
+    }
+
+    @Test
+    void newServerDoesNotSendTheDirectoryBackOverASlowLink() {
+        Simulation simulation = new Simulation(1, 3 * SERVER_COUNT);
+        SimulatedServer newServer = simulation.getServers().getLast();
+        List<SimulatedServer> others = simulation.getServers().subList(0, newServer.getIndex());
+        simulation.getNetwork().addLink(others, List.of(newServer), 32_000, 600, 0);
+        others.forEach(SimulatedServer::start);
+        simulation.runFor(10_000);
+        AtomicInteger recordCount = new AtomicInteger();
+        simulation.addFrameListener((source, _, frame) -> {
+            if (source.equals(newServer) && MessageCodec.decode(frame) instanceof DirectoryRecords message) {
+                recordCount.addAndGet(message.records().size());
+            }
+        });
+
+        newServer.start();
+        simulation.runFor(60_000);
+
+        assertThat(newServer.getNode().getPeerStatuses()).hasSameSizeAs(others);
+        assertThat(recordCount).hasValueLessThan(others.size() / 2);
     }
 
     /** Long addresses give 100 descriptors the size of 700 usual ones. Each wipe of the last server costs another copy. */
@@ -84,6 +107,31 @@ class DirectoryGossipTest {
         RoomId roomId = simulation.createRoom(List.of(others.getLast()));
         simulation.runFor(10_000);
         newServer.start();
+
+        simulation.awaitResult(simulation.getUser(newServer.getIndex()).joinRoom(roomId, others.getLast()));
+
+        assertThat(newServer.isJoined(roomId)).isTrue();
+    }
+
+    /** The seed pauses for longer than a join waits for a directory that is not arriving, and does not hold the room. */
+    @Test
+    void joinAsksANamedServerWhoseDescriptorArrivesLate() {
+        Simulation simulation = new Simulation(1, 3 * SERVER_COUNT);
+        SimulatedServer seed = simulation.getServer(0);
+        SimulatedServer newServer = simulation.getServers().getLast();
+        List<SimulatedServer> others = simulation.getServers().subList(0, newServer.getIndex());
+        simulation.getNetwork().addLink(others, List.of(newServer), 256_000, 600, 0);
+        newServer.setSeeds(List.of(seed));
+        others.forEach(SimulatedServer::start);
+        simulation.runFor(10_000);
+        RoomId roomId = simulation.createRoom(List.of(others.getLast()));
+        AtomicBoolean hasSentSummary = new AtomicBoolean();
+        simulation.addFrameListener((source, _, frame) -> hasSentSummary.compareAndSet(
+                false, source.equals(newServer) && MessageCodec.decode(frame) instanceof DirectorySummary));
+        newServer.start();
+        simulation.runUntil(hasSentSummary::get, 10_000, () -> "the new server has sent no summary");
+        seed.getProcess().setPaused(true);
+        simulation.scheduleAction(4500, () -> seed.getProcess().setPaused(false));
 
         simulation.awaitResult(simulation.getUser(newServer.getIndex()).joinRoom(roomId, others.getLast()));
 

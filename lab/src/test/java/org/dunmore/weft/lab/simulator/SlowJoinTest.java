@@ -41,6 +41,26 @@ class SlowJoinTest {
         assertJoinWaitsBehindHeal(simulation, simulation.getServer(1), simulation.getServer(3));
     }
 
+    /** The three gaps are smaller than the history, so they cross first. Each takes about a minute. */
+    @Test
+    void oneRequestWaitsWhileItsSourceDeliversTheGapsOfOtherRooms() {
+        Simulation simulation = startServers(32_000, 0, 1);
+        List<RoomId> healingRoomIds = Stream.generate(() -> simulation.createRoom(simulation.selectServers(1, 2)))
+                .limit(3)
+                .toList();
+        RoomId roomId = simulation.createRoom(simulation.selectServers(1));
+        simulation.getNetwork().cutGroups(simulation.selectServers(0, 1), simulation.selectServers(2));
+        healingRoomIds.forEach(id -> simulation.awaitResult(simulation.getUser(1).sendMessages(id, 1000, 400)));
+        simulation.awaitResult(simulation.getUser(1).sendMessages(roomId, 1500, 400));
+        simulation.getNetwork().healNetwork();
+        simulation.runFor(10_000);
+
+        CompletableFuture<EventId> join = simulation.getUser(2).requestJoin(roomId, simulation.getServer(1));
+
+        simulation.runUntil(join::isDone, 600_000, () -> "the join has no response");
+        assertThat(join).isCompleted();
+    }
+
     private static void assertJoinWaitsBehindHeal(Simulation simulation, SimulatedServer... namedServers) {
         RoomId healingRoomId = simulation.createRoom(simulation.selectServers(0, 1, 2));
         RoomId roomId = simulation.createRoom(simulation.selectServers(0, 1));
