@@ -143,6 +143,7 @@ public final class Connection {
     private long sentBytes;
     private long sentBytesWhenHeard;
     private boolean open = true;
+    private boolean hasCircuits;
     private long overheadAllowance;
     private final Set<String> assumedFeatures = new HashSet<>();
     private long failedProbeStartMillis = Scheduler.DISTANT_PAST;
@@ -245,9 +246,17 @@ public final class Connection {
         return liveness.exceedsBaseTimeout()
                 && peer.isOverWan()
                 && !peer.isRelayed()
-                && !peer.isMetered()
                 && !peer.getAddresses().isEmpty()
                 && (sender.hasBulkStream() || receiver.getWaitEndMillis() > scheduler.getNow());
+    }
+
+    boolean hasCircuits() {
+        return hasCircuits;
+    }
+
+    /** Sets whether the connection carries relayed ones. */
+    public void setHasCircuits(boolean value) {
+        hasCircuits = value;
     }
 
     void recordFailedProbe(long startMillis) {

@@ -116,6 +116,13 @@ final class Heartbeats {
         pingConnections(overdueRounds, peer -> !peer.isOverWan(), 0);
     }
 
+    /** A relayed connection that waits for credit or for the socket sends its relay nothing that needs a response. */
+    void handleLateRelayedPeer() {
+        connections.stream()
+                .filter(Connection::hasCircuits)
+                .forEach(connection -> connection.checkAlive(INTERVAL_MILLIS / 2));
+    }
+
     private void pingConnections(TokenBucket rounds, Predicate<Peer> filter, long silenceMillis) {
         if (rounds.tryAcquire(scheduler.getNow())) {
             connections.stream()

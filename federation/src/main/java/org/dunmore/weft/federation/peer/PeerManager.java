@@ -90,6 +90,7 @@ public final class PeerManager {
     private final Connection.Owner connectionOwner = new ConnectionOwner();
     private final List<Runnable> storageListeners = new ArrayList<>();
     private final Alarm heartbeatAlarm;
+    private final Alarm probeAlarm;
     private final LinkSchedulers linkSchedulers;
     private LongToIntFunction packetRoundTrips = _ -> -1;
     private boolean storageAvailable = true;
@@ -121,6 +122,8 @@ public final class PeerManager {
         directoryLinks = new DirectoryLinks(context, directory, gossip, planner, uplink, seeds, connections.values());
         heartbeatAlarm = new Alarm(scheduler, this::runUpkeep);
         heartbeatAlarm.wakeAfter(Heartbeats.INTERVAL_MILLIS);
+        probeAlarm = new Alarm(scheduler, this::probeSilentPeers);
+        probeAlarm.wakeAfter(Heartbeats.INTERVAL_MILLIS);
     }
 
     /** Publishes this server's descriptor. Call it once the listener can take calls. */
@@ -444,8 +447,7 @@ public final class PeerManager {
             heartbeats.checkRoute();
         }
         for (Connection connection : connections.values()) {
-            if ((connection.getPeer().path.needsHandshakeSample()
-                            || (connection.needsProbe() && !context.settings().metered()))
+            if (connection.getPeer().path.needsHandshakeSample()
                     && !connection.getPeer().isRelayed()
                     && !connection.getPeer().getAddresses().isEmpty()) {
                 planner.requestProbe(connection.getPeer(), DialPriority.REQUIRED);
@@ -453,6 +455,15 @@ public final class PeerManager {
         }
         heartbeatAlarm.wakeAfter(
                 context.settings().metered() ? Heartbeats.METERED_INTERVAL_MILLIS : Heartbeats.INTERVAL_MILLIS);
+    }
+
+    private void probeSilentPeers() {
+        for (Connection connection : connections.values()) {
+            if (connection.needsProbe()) {
+                planner.requestProbe(connection.getPeer(), DialPriority.REQUIRED);
+            }
+        }
+        probeAlarm.wakeAfter(Heartbeats.INTERVAL_MILLIS);
     }
 
     private void proposeBatchIntervals() {
@@ -495,6 +506,9 @@ public final class PeerManager {
                         "{} is late: no response in {} ms",
                         peer.getName(),
                         scheduler.getNow() - connection.getUnansweredSinceMillis());
+                if (peer.isRelayed()) {
+                    heartbeats.handleLateRelayedPeer();
+                }
                 if (peer.isShared()
                         && !peer.isMetered()
                         && !context.settings().metered()

@@ -114,7 +114,7 @@ final class Circuit implements Connection.StreamWorker {
     void handleClosed() {
         if (!closed) {
             closed = true;
-            link.circuits.remove(id);
+            link.removeCircuit(id);
             listener.onClosed();
         }
     }

@@ -51,9 +51,15 @@ final class RelayLink {
         return circuits.get(getOwnId(message));
     }
 
+    void removeCircuit(int id) {
+        circuits.remove(id);
+        connection.setHasCircuits(!circuits.isEmpty());
+    }
+
     private Circuit addCircuit(int id, Circuit.Listener listener) {
         Circuit circuit = new Circuit(this, id, scheduler, listener);
         circuits.put(id, circuit);
+        connection.setHasCircuits(true);
         return circuit;
     }
 

@@ -2,8 +2,10 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -85,25 +87,55 @@ class FlappingLinkTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 350, 700})
     void eachContactCarriesAGapAfterShortCuts(int extraCutMillis) {
-        TreeFixture fixture = new TreeFixture("ab").addLink("ab", 256_000, 600);
-        Simulation simulation = fixture.startServers().simulation;
-        List<SimulatedServer> servers = simulation.getServers();
-        RoomId roomId = simulation.createRoom(servers);
+        assertThat(measureContactBytes(new TreeFixture("ab"), extraCutMillis)).allMatch(bytes -> bytes > 20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 350, 700})
+    void eachContactCarriesARelayedGapAfterShortCuts(int extraCutMillis) {
+        TreeFixture fixture = new TreeFixture("aba");
+        fixture.simulation.selectServers(0, 1).forEach(server -> server.setBehindNat(true));
+
+        assertThat(measureContactBytes(fixture, extraCutMillis)).allMatch(bytes -> bytes > 20_000);
+    }
+
+    /** The 18 contacts have room for 11.5 MB. */
+    @Test
+    void meteredServersUseAThirdOfTheirContactsAfterShortCuts() {
+        long byteCount = 0;
+        for (int extraCutMillis : List.of(0, 350)) {
+            TreeFixture fixture = new TreeFixture("ab");
+            fixture.simulation.getServers().forEach(server -> server.setMetered(true));
+            byteCount += measureContactBytes(fixture, extraCutMillis).stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
+        }
+
+        assertThat(byteCount).isGreaterThan(3_840_000);
+    }
+
+    /** Returns the bytes between the sites in each of nine contacts of 10 s, while servers 0 and 1 exchange gaps. */
+    private static List<Long> measureContactBytes(TreeFixture fixture, int extraCutMillis) {
+        Simulation simulation = fixture.addLink("ab", 256_000, 600).startServers().simulation;
+        List<SimulatedServer> first = fixture.selectSites("a");
+        List<SimulatedServer> second = fixture.selectSites("b");
+        LongSupplier countBytes =
+                () -> fixture.network.countBytes(first, second) + fixture.network.countBytes(second, first);
+        RoomId roomId = simulation.createRoom(simulation.selectServers(0, 1));
         fixture.cutSites("a", "b");
         simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 2500, 2000));
         simulation.awaitResult(simulation.getUser(1).sendMessages(roomId, 2500, 2000));
 
+        List<Long> contactBytes = new ArrayList<>();
         for (int cutSeconds : List.of(20, 3, 6, 9, 12, 15, 6, 12, 6)) {
             simulation.runFor(1000L * cutSeconds + extraCutMillis);
-            long formerBytes = fixture.network.countBytes(servers, servers);
+            long formerBytes = countBytes.getAsLong();
             fixture.network.healNetwork();
             simulation.runFor(10_000);
             fixture.cutSites("a", "b");
-
-            assertThat(fixture.network.countBytes(servers, servers) - formerBytes)
-                    .as("bytes after a cut of %d s", cutSeconds)
-                    .isGreaterThan(20_000);
+            contactBytes.add(countBytes.getAsLong() - formerBytes);
         }
+        return contactBytes;
     }
 
     @Test
