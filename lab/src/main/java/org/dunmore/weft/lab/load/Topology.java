@@ -6,10 +6,15 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** An immutable description of the faults in force: which packets are dropped, and which servers do not run. */
 public final class Topology {
+    // How many relays a server behind NAT, and one end of a blocked pair, stay connected to.
+    private static final int HOME_COUNT = 2;
+    private static final int SOUGHT_RELAY_COUNT = 4;
+
     private final Population population;
     private final List<Drop> cutDrops;
     private final List<Drop> blockDrops;
@@ -153,6 +158,41 @@ public final class Topology {
         }
         Collections.sort(relayed);
         return groups;
+    }
+
+    /**
+     * Returns whether relays must join all groups of {@code servers}, whichever server of one group seeks whichever of
+     * another, and whichever relays it selects (docs/internals/relays.md).
+     */
+    public boolean relaysJoinAllGroups(List<Integer> servers, Set<Integer> natServers, Set<Integer> meteredServers) {
+        List<List<Integer>> groups = findGroups(servers);
+        for (List<Integer> group : groups) {
+            List<Integer> targets = groups.stream()
+                    .filter(other -> !other.equals(group))
+                    .flatMap(List::stream)
+                    .toList();
+            for (int caller : group) {
+                if (!targets.stream().allMatch(target -> findsRelay(caller, target, natServers, meteredServers))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** A server behind NAT selects its homes among the servers that it reaches. For any other target, the caller selects. */
+    private boolean findsRelay(int caller, int target, Set<Integer> natServers, Set<Integer> meteredServers) {
+        boolean isBehindNat = natServers.contains(target);
+        int selector = isBehindNat ? target : caller;
+        List<Integer> candidates = IntStream.range(0, unreachable.length)
+                .filter(relay -> relay != selector && isRunning(relay) && !unreachable[selector].get(relay))
+                .filter(relay -> !natServers.contains(relay) && (isBehindNat || !meteredServers.contains(relay)))
+                .boxed()
+                .toList();
+        long uselessCount = candidates.stream()
+                .filter(relay -> !isLinked(relay, isBehindNat ? caller : target))
+                .count();
+        return uselessCount < Math.min(candidates.size(), isBehindNat ? HOME_COUNT : SOUGHT_RELAY_COUNT);
     }
 
     private static Set<Integer> updateSet(Set<Integer> original, Set<Integer> servers, boolean isMember) {

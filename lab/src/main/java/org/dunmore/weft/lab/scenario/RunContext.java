@@ -29,7 +29,9 @@ record RunContext(
         ClusterSpec spec = scenario.cluster();
         Set<Integer> relays = spec.findFirstRelays();
         return getRooms().stream()
-                .map(room -> topology.findRelayedGroups(room.servers(), relays, spec.natServers))
+                .map(room -> topology.relaysJoinAllGroups(room.servers(), spec.natServers, spec.metered)
+                        ? topology.withoutDrops().findGroups(room.servers())
+                        : topology.findRelayedGroups(room.servers(), relays, spec.natServers))
                 .toList();
     }
 

@@ -34,6 +34,29 @@ class TopologyTest {
     }
 
     @Test
+    void blockedPairNeedsAnHonestUnmeteredRelayAmongAnyFourCandidates() {
+        List<Integer> pair = List.of(0, 1);
+        assertThat(cut.relaysJoinAllGroups(pair, Set.of(), Set.of())).isTrue();
+        assertThat(cut.relaysJoinAllGroups(pair, Set.of(), Set.of(3))).isFalse();
+        assertThat(cut.withPaused(Set.of(3), true).relaysJoinAllGroups(pair, Set.of(), Set.of()))
+                .isFalse();
+
+        Topology large = new Topology(new Population(7, 7, Set.of(), List.of()));
+        assertThat(large.withBlock(Set.of(0, 2, 3, 4), Set.of(1)).relaysJoinAllGroups(pair, Set.of(), Set.of()))
+                .isTrue();
+        assertThat(large.withBlock(Set.of(0, 2, 3, 4, 5), Set.of(1)).relaysJoinAllGroups(pair, Set.of(), Set.of()))
+                .isFalse();
+    }
+
+    @Test
+    void serverBehindNatNeedsAReachableRelayAmongAnyTwoHomes() {
+        List<Integer> pair = List.of(0, 1);
+        assertThat(cut.relaysJoinAllGroups(pair, Set.of(0), Set.of())).isTrue();
+        // The homes of server 1 may be the hostile server 4, and server 2, which server 0 cannot reach.
+        assertThat(cut.relaysJoinAllGroups(pair, Set.of(1), Set.of())).isFalse();
+    }
+
+    @Test
     void cutReplacesTheLastCutAndKeepsBlocks() {
         Topology next = cut.withBlock(Set.of(0), Set.of(3)).withCut(List.of(Set.of(1), Set.of(2)));
         assertThat(next.isLinked(0, 1)).isTrue();

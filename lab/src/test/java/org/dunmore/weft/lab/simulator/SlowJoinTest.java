@@ -50,7 +50,8 @@ class SlowJoinTest {
                 .toList();
         RoomId roomId = simulation.createRoom(simulation.selectServers(1));
         simulation.getNetwork().cutGroups(simulation.selectServers(0, 1), simulation.selectServers(2));
-        healingRoomIds.forEach(id -> simulation.awaitResult(simulation.getUser(1).sendMessages(id, 1000, 400)));
+        healingRoomIds.forEach(
+                id -> simulation.awaitResult(simulation.getUser(1).sendMessages(id, 1000, 400)));
         simulation.awaitResult(simulation.getUser(1).sendMessages(roomId, 1500, 400));
         simulation.getNetwork().healNetwork();
         simulation.runFor(10_000);
