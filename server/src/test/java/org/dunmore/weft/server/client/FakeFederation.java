@@ -99,6 +99,7 @@ final class FakeFederation {
             // interval.
             for (int round = 0; round < 3; round++) {
                 ApiFixture.awaitScheduledTasks(260);
+                servers.forEach(ApiFixture::awaitBackgroundTasks);
                 exchangeEvents();
             }
             assertThat(countEvents()).as("the number of stored events").isEqualTo(eventCount);

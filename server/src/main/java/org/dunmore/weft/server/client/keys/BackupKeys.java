@@ -90,7 +90,6 @@ final class BackupKeys {
     }
 
     /** Reads the keys in slices, unless their summary is cached. */
-    @SuppressWarnings("StreamToIterable") // SlicedLoop iterates once.
     CompletableFuture<Summary> loadSummary(Backup backup) {
         Supplier<SummaryScan> currentScan = () -> scans.computeIfAbsent(backup, SummaryScan::new);
         Iterable<SummaryScan> steps = () ->
