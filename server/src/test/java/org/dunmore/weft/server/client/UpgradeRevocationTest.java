@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A right that is revoked in one room of an upgrade, and used in another. */
@@ -220,6 +221,38 @@ class UpgradeRevocationTest extends UpgradeFixture {
         admin.changeMembership(oldId, "ban", guest.id).assertOk();
         federation.awaitQuiescence();
         assertThat(readMembership(newId, guest)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no event can demote a creator in the old room", withExceptions = AssertionError.class)
+    void demotionOfAFormerCreatorCancelsAConcurrentWithdrawal() {
+        String oldId =
+                federation.createRoom(creator, "{'creation_content':{'additional_creators':['@admin:c.test']}}", admin);
+        String newId = upgradeRoom(creator, oldId);
+        awaitMembership(newId, admin, "join");
+        federation.splitOff(north);
+        setLevel(creator, newId, admin, 0);
+        putState(admin, oldId, TOMBSTONE, "{}");
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(readReplacementId(creator, oldId)).isEqualTo(newId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no copy can undo a redaction", withExceptions = AssertionError.class)
+    void demotionInTheOldRoomCancelsAConcurrentRedactionInTheReplacement() {
+        federation.splitOff(north);
+        setLevel(admin, roomId, moderator, 0);
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, moderator, "join");
+        String eventId = creator.sendText(newId, "kept").getString("event_id");
+        federation.exchangeEvents();
+        moderator.put("/rooms/" + newId + "/redact/" + eventId + "/1", "{}").assertOk();
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(RoomUpgradeTest.listBodies(creator, newId)).contains("kept");
     }
 
     private String readMembership(String readRoomId, User user) {
