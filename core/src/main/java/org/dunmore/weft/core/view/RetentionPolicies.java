@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.view;
 
 import java.time.Duration;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedExpiry;
 import org.dunmore.weft.core.state.StateEvent;
@@ -36,5 +37,18 @@ public final class RetentionPolicies {
     /** Returns false if all policies of {@code room} were stored by a release that ignored them. */
     public static boolean isEnforced(KeyValueStore store, Room room) {
         return store.get(Table.RETENTION.createKey(room.getNumber())) != null;
+    }
+
+    /** Returns whether a release that ignored {@code policy} had stored it, even if this release has imported it again since. */
+    public static boolean isIgnored(KeyValueStore store, Room room, StateEvent policy) {
+        return store.get(createIgnoredKey(room, policy)) != null;
+    }
+
+    /** Returns the key of the empty row that marks {@code policy} as {@linkplain #isIgnored ignored}. */
+    public static byte[] createIgnoredKey(Room room, StateEvent policy) {
+        ByteWriter key = Table.REPLICATED_EXPIRIES.startKey();
+        room.getId().write(key);
+        policy.getId().write(key);
+        return key.toByteArray();
     }
 }

@@ -99,6 +99,7 @@ final class RetentionEnforcer {
     /** Hides the messages that had expired before the start, before it returns. */
     void startEnforcing() {
         context.rooms().addDeletionListener(room -> {
+            replicatedExpiries.deleteIgnoredPolicies(room.getId());
             if (limitedRooms.remove(room) != null) {
                 replicatedExpiries.deleteExpiry(room.getId());
                 SalvagedExpiry.deleteExpiry(context.store(), room.getId());
@@ -124,6 +125,13 @@ final class RetentionEnforcer {
                 limitedRooms.computeIfAbsent(room, LimitedRoom::new).extendExpiry(expiry);
             }
         });
+        replicatedExpiries.addIgnoredPolicyListener(roomId -> {
+            Room room = context.rooms().findRoom(roomId);
+            LimitedRoom limited = room == null ? null : limitedRooms.get(room);
+            if (limited != null) {
+                limited.alarm.wakeNow();
+            }
+        });
         context.rooms().addAppendListener(room -> {
             LimitedRoom limited = salvagedRoomIds.remove(room.getId())
                     ? limitedRooms.computeIfAbsent(room, LimitedRoom::new)
@@ -136,6 +144,8 @@ final class RetentionEnforcer {
         for (Room room : context.rooms().getRooms()) {
             if (salvagedRoomIds.remove(room.getId()) || RetentionPolicies.isEnforced(context.store(), room)) {
                 limitedRooms.computeIfAbsent(room, LimitedRoom::new).alarm.wakeNow();
+            } else {
+                replicatedExpiries.storeIgnoredPolicies(room);
             }
         }
         new ArrivalRestorer(context, gateway, jobs, arrivals).startRestoring();
@@ -268,7 +278,9 @@ final class RetentionEnforcer {
         }
 
         long readLifetimeMillis(@Nullable StateEvent policy) {
-            return policy == null ? 0 : RetentionPolicies.readLifetimeMillis(views.apply(room), policy);
+            return policy == null || RetentionPolicies.isIgnored(context.store(), room, policy)
+                    ? 0
+                    : RetentionPolicies.readLifetimeMillis(views.apply(room), policy);
         }
 
         void extendExpiry(SalvagedExpiry expiry) {

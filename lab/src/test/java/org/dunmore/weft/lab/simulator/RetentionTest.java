@@ -46,6 +46,31 @@ class RetentionTest {
         fixture.awaitConvergence(0, 1, 2);
     }
 
+    @Test
+    void policyThatAnEarlierReleaseStoredStaysIgnoredAfterADiskLoss() {
+        simulation.enableServerLogs();
+        List.of(0, 1, 2).forEach(index -> fixture.restartServer(index, _ -> {}));
+        EventId policyId = setPolicy(0);
+        fixture.awaitEvent(1, policyId);
+        ServerProcess process = fixture.getServer(1).getProcess();
+        process.runTask(() -> process.disk.listKeys(Table.RETENTION.createKey()).forEach(process.disk::delete));
+        EventId messageId = fixture.sendMessage(1);
+        simulation.checker.erasures.exemptEvent(messageId);
+        fixture.restartServer(1, _ -> {});
+        simulation.runFor(2 * LIFETIME_MILLIS);
+        assertThat(listShowingServers(messageId)).containsExactly(1);
+
+        fixture.restartServer(1, SimulatedServer::wipeDisk);
+        fixture.awaitEvent(1, messageId);
+        simulation.runFor(4 * QUARANTINE_MILLIS);
+        assertThat(listShowingServers(messageId)).containsExactly(1);
+        assertThat(fixture.isErased(1, messageId)).isFalse();
+
+        setPolicy(0);
+        simulation.runFor(2 * LIFETIME_MILLIS);
+        assertThat(listShowingServers(messageId)).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void rebuildAndRestoreRestartNoLifetime(boolean restoresBackup) {

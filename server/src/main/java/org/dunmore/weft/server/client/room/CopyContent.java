@@ -30,7 +30,8 @@ record CopyContent(ObjectNode complete, ObjectNode permitted, Set<String> unveri
             case RetentionPolicies.EVENT_TYPE -> {
                 if (RetentionPolicies.readLifetimeMillis(links.getView(original.room()), original.event()) == 0) {
                     content.remove(RetentionPolicies.MAX_LIFETIME);
-                } else if (!RetentionPolicies.isEnforced(context.store(), original.room())) {
+                } else if (!RetentionPolicies.isEnforced(context.store(), original.room())
+                        || RetentionPolicies.isIgnored(context.store(), original.room(), original.event())) {
                     return new CopyContent(content.without(CopyMark.PROPERTY), JsonFields.createObject(), Set.of(), 1);
                 }
             }
