@@ -3,6 +3,7 @@ package org.dunmore.weft.lab.simulator;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.security.Key;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -40,8 +41,10 @@ public final class RetainedSize {
     private final Function<Class<?>, Boolean> isExcluded;
 
     private RetainedSize(String... excludedPackages) {
-        isExcluded = type ->
-                type == MemorySwapFile.class || Stream.of(excludedPackages).anyMatch(type.getPackageName()::startsWith);
+        // A native key links to the provider's list of all native objects of the JVM, which any collection changes.
+        isExcluded = type -> type == MemorySwapFile.class
+                || Key.class.isAssignableFrom(type)
+                || Stream.of(excludedPackages).anyMatch(type.getPackageName()::startsWith);
     }
 
     public static long measureBytes(SimulatedServer server) {
