@@ -42,6 +42,7 @@ final class AuthGraph {
     static final int ROLE_COUNT = 4;
 
     final StateKeyTable keys;
+    final FrontierBudget frontierBudget;
 
     private final PageCache pages;
     private final WorkCounter work;
@@ -60,10 +61,11 @@ final class AuthGraph {
         int selectAuthEvent(int index, int keyIndex, int role);
     }
 
-    AuthGraph(StateKeyTable keys, EventRecords records, PageCache pages, WorkCounter work) {
+    AuthGraph(StateKeyTable keys, EventRecords records, StateCaches caches, WorkCounter work) {
         this.keys = keys;
         this.records = records;
-        this.pages = pages;
+        pages = caches.pages;
+        frontierBudget = caches.frontierBudget;
         this.work = work;
         updateStamps = createArray();
     }

@@ -3,6 +3,7 @@ package org.dunmore.weft.core.state;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.ref.WeakReference;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -10,13 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Least-recently-used values by frontier ID, with checkpoints from which evicted values are rebuilt. The capacity grows
- * with the room, so small rooms retain little.
+ * with the room, so small rooms retain little, and a {@link FrontierBudget} limits the sum over all rooms.
  *
  * <p>Every frontier but the empty one has a <em>base</em>: for a singleton the frontier before its event, otherwise the
  * singleton of its newest element.
  */
 final class FrontierCache<V> {
-    private static final int MIN_CAPACITY = 16;
+    static final int MIN_CAPACITY = 16;
+
     private static final int STATE_EVENTS_PER_ENTRY = 8;
 
     /** Limits the entries, and separately the checkpoints, even if a hostile history lets no two values share memory. */
@@ -33,6 +35,9 @@ final class FrontierCache<V> {
     // Each map is null before its first value. A room has ten, of which most stay empty.
     private @Nullable Int2ObjectLinkedOpenHashMap<V> entries;
     private @Nullable Int2ObjectLinkedOpenHashMap<V> checkpoints;
+
+    /** The key of {@link #entries} in the budget. Null until they exceed {@link #MIN_CAPACITY}. */
+    private @Nullable WeakReference<Int2ObjectLinkedOpenHashMap<V>> budgetKey;
 
     private final AuthGraph graph;
     private final FrontierTable table;
@@ -56,6 +61,10 @@ final class FrontierCache<V> {
 
     void put(int frontier, V value) {
         entries = putAndEvict(entries, frontier, value, maxCapacity);
+        if (entries.size() > MIN_CAPACITY) {
+            budgetKey = budgetKey != null ? budgetKey : new WeakReference<>(entries);
+            graph.frontierBudget.chargeCache(budgetKey, entries.size() - MIN_CAPACITY);
+        }
     }
 
     /**

@@ -30,6 +30,7 @@ public final class StateCaches {
             new SizedCache<>(MAX_LEVEL_BYTES, table -> LEVEL_ENTRY_OVERHEAD_BYTES + table.getBytes().length);
 
     final PowerLevelsCache registerLevels;
+    final FrontierBudget frontierBudget;
 
     /** Null unless the host has set it. Replays then run whole, when their state is first read. */
     Coroutine.@Nullable Factory coroutines;
@@ -40,6 +41,7 @@ public final class StateCaches {
     /** The decoded events take at most twice the heap of {@code pages}, and the decoded keys half. */
     public StateCaches(PageCache pages) {
         this.pages = pages;
+        frontierBudget = new FrontierBudget(pages.getMaxBytes());
         registerLevels = new PowerLevelsCache(Math.max(MIN_REGISTER_LEVEL_BYTES, pages.getMaxBytes() / 4));
         events = new SizedCache<>(2 * pages.getMaxBytes(), StateCaches::estimateBytes);
         replays = new SizedCache<>(getMaxReplayBytes(), SizedReplayCache::byteCount);
