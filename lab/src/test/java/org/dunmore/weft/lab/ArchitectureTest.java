@@ -81,6 +81,7 @@ class ArchitectureTest {
         tables.addAll(List.of(
                 Table.DEVICE_INBOXES,
                 Table.ERASURE_CODES,
+                Table.FILE_GRANTEES,
                 Table.MAILBOX_PAYLOADS,
                 Table.OWN_DECLINES,
                 Table.REPLICATED_EXPIRIES,

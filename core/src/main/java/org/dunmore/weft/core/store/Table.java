@@ -215,7 +215,7 @@ public enum Table {
     VERIFIED_FORWARDS(0x87, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     CITED_UPLOADS(0x9E, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     FILE_GRANTS(0x9F, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
-    FILE_GRANTEES(0x9D, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
+    FILE_GRANTEES(0x9D, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
 
     // Eviction and retention: 0x88-0x8F, 0x97
     /** A restore advances it to the value of the replaced data, whose chunk keys it then takes. */

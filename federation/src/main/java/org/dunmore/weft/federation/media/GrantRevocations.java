@@ -44,9 +44,28 @@ final class GrantRevocations {
         this.context = context;
         store = context.node().store();
         alarm = new Alarm(context.node().scheduler(), this::sendRevocations);
-        byte[] prefix = startKey(REVOCATION_ROW).toByteArray();
-        store.listKeys(prefix)
-                .forEach(key -> addPendingName(readSuffix(key, prefix).readTrustedString()));
+        store.listKeys(startKey(REVOCATION_ROW).toByteArray()).forEach(this::handleStoredRow);
+        // After a data loss, a grantee and the end of the right return from the server log in any order.
+        context.node().store().addListener(Table.FILE_GRANTEES, this::handleStoredRow);
+        context.node()
+                .store()
+                .addListener(
+                        Table.CITED_UPLOADS, key -> revokeEndedGrants(MediaId.read(new ByteReader(key, 1, key.length))));
+    }
+
+    private void handleStoredRow(byte[] key) {
+        ByteReader suffix = new ByteReader(key, 2, key.length);
+        if (key[1] == REVOCATION_ROW) {
+            addPendingName(suffix.readTrustedString());
+        } else {
+            revokeEndedGrants(MediaId.read(suffix));
+        }
+    }
+
+    private void revokeEndedGrants(MediaId id) {
+        if (UncitedFiles.hasRightEndedForGood(store, id)) {
+            revokeGrants(id);
+        }
     }
 
     void recordGrantee(MediaId id, String serverName) {

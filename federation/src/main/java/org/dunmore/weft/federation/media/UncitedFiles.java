@@ -121,6 +121,10 @@ final class UncitedFiles {
         return Arrays.equals(store.get(createKey(Table.CITED_UPLOADS, id)), ERASED);
     }
 
+    static boolean hasRightEndedForGood(KeyValueStore store, MediaId id) {
+        return endsRight(store.get(createKey(Table.CITED_UPLOADS, id)));
+    }
+
     private static boolean endsRight(byte @Nullable [] usage) {
         return Arrays.equals(usage, CITED_IN_CLEARTEXT) || Arrays.equals(usage, ERASED);
     }

@@ -130,6 +130,26 @@ class DeadDiskTest extends FederationFixture {
         assertThat(MediaTest.downloadFile(alice, erasedUri).statusCode()).isEqualTo(404);
     }
 
+    @Test
+    void citationAfterAWipeRevokesACopyThatWasFetchedByItsId() throws Exception {
+        addReplica();
+        JsonClient bob = federation.registerUser("south", "bob");
+        TrainingRun.joinRoom(bob, roomId, "north");
+        String uri = MediaTest.uploadFile(alice, MediaTest.createContent(1000));
+        assertThat(MediaTest.downloadFile(bob, uri).statusCode()).isEqualTo(200);
+        Path copy = directory.resolve("south/data/media/cache/" + uri.substring(uri.lastIndexOf('/') + 1));
+        awaitUnarchivedUploads(0);
+        awaitReplication();
+        wipeDisk();
+        federation.startServer("north");
+        assertThat(MediaTest.downloadFile(alice, uri).statusCode()).isEqualTo(200);
+        assertThat(copy).exists();
+
+        MediaTest.citeFile(alice, TrainingRun.createRoom(alice, "private"), uri);
+
+        waitUntil(() -> Files.notExists(copy));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void forwardOfAnErasedOriginalKeepsItsFile(boolean isWiped) throws Exception {
