@@ -139,6 +139,21 @@ test("the banner of an undelivered invite needs no member event of the invitee",
   await page.locator("#undelivered-invite", { hasText: "@zero:mistyped.test" }).waitFor();
 });
 
+test("an invite and a ban that the page has missed add no room to its list", async () => {
+  const [owner, user] = await pages.registerUsers(0, 0);
+  const roomId = await owner.createRoom("Never seen");
+  const page = await pages.logInUser(user);
+  await page.getByText("You are in no room yet.").waitFor();
+  page.link.setUp(false);
+  for (const action of ["invite", "ban"]) await changeMembership(owner, roomId, action, user);
+  await user.createRoom("Later");
+
+  page.link.setUp(true);
+
+  await page.locator("#room-list .room", { hasText: "Later" }).waitFor();
+  assert.equal(await page.locator("#room-list .room").count(), 1);
+});
+
 const KICK_WITH_DRAFT = /removed you from.*half a report/s;
 const UNBAN_WITH_DRAFT = /is lifted.*half a report/s;
 

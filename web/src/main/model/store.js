@@ -287,7 +287,10 @@ class Store {
     this.outbox.removeRedactedMessages(update.timeline?.events ?? []);
     this.search?.applyTimeline(roomId, update.timeline?.events ?? []);
     this.rooms.set(roomId, room);
-    if (section === "leave" && !room.getRemovalCause() && !this.#hasUnsentMessages(room)) this.removeRoom(roomId);
+    // The end of an invite that the page has missed comes without the room's state.
+    const isUnknown = !knownRoom && !room.state.getEvent("m.room.create", "");
+    if (section === "leave" && (isUnknown || !room.getRemovalCause()) && !this.#hasUnsentMessages(room))
+      this.removeRoom(roomId);
   }
 
   /** @param {Room} room */
