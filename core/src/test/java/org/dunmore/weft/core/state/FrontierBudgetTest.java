@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.collection.MemorySwapFile;
 import org.dunmore.weft.core.collection.PageCache;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.api.Test;
 

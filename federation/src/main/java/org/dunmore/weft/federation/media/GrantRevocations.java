@@ -50,7 +50,8 @@ final class GrantRevocations {
         context.node()
                 .store()
                 .addListener(
-                        Table.CITED_UPLOADS, key -> revokeEndedGrants(MediaId.read(new ByteReader(key, 1, key.length))));
+                        Table.CITED_UPLOADS,
+                        key -> revokeEndedGrants(MediaId.read(new ByteReader(key, 1, key.length))));
     }
 
     private void handleStoredRow(byte[] key) {

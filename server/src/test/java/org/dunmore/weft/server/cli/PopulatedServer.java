@@ -207,6 +207,8 @@ final class PopulatedServer {
         String uri = MediaTest.uploadFile(alice, "local file".getBytes(UTF_8));
         sendMessage(alice, roomId, Map.of("body", "file", "url", uri));
         queries.put(uri, () -> downloadFile(uri));
+        // A fetch by the ID alone makes south a grantee.
+        MediaTest.downloadFile(bob, MediaTest.uploadFile(alice, "uncited file".getBytes(UTF_8)));
         addRoomReads(alice, roomId);
 
         String oldRoomId = TrainingRun.createRoom(alice, "Old");
