@@ -38,3 +38,14 @@ The first generator allowed 3,000,000 deliveries a fill. Most floors were then u
 The plan was to replace the simulated window rule by a model of BBR. Measurement made that unnecessary: on three links, the last of one or four
 transfers ended within 12% of the kernel's time (`docs/internals/simulator.md`). Single shares differ by up to a factor of two, in either direction.
 A bulk transfer beside hundreds of small flows was not compared.
+
+## A sweep before release 0.5.0
+
+`./weft scenario sweep --seeds 810001-811000 --threads 3` ran at 50357cd8 for 93 minutes, at `nice 10` on a machine with a load of 30 to 120.
+It was stopped after 144 networks, which took 72 CPU-seconds on average. Seeds up to 810144 had started.
+None broke P4. 11 missed the heal target, 10 the byte guard and 74 the delivery guard. The earlier rate of 9 in 1,000 would give no break in about a quarter of such samples.
+
+`scenarios/camps.json` with the seeds 4701 to 4703 and `--fill-rate 4000` healed in 126, 121 and 124 s in the simulator, for bounds of 119, 121 and 112 s, so two broke P4.
+In those two, duplicates are under 1% of the slowest uplink. The gap has about half of it, and headers, acknowledgements, live events and control messages have most of the rest.
+
+Of the ten networks of `--camps --seeds 430-452 --with nat`, 430, 431, 442 and 451 broke P4. In 430, relayed connections take 31% of a full uplink of 60 kbit/s, and the gap 4%. The other three were not traced.
