@@ -155,7 +155,7 @@ def check_unread(checker: Checker, user_id: str, user: Json, room_id: str, histo
         for position, event_id in enumerate(log)
         if events[event_id].state_key == user_id and events[event_id].content.get("membership") in ("invite", "join")
     ]
-    upper_start = max(certain + own_shown + entries[:1], default=0)
+    upper_start = max(certain + entries[:1], default=0)
     lower_start = max([positions[receipt[2]] for receipt in receipts] + own + joins, default=0)
     receipt_rank = max((model.ranks[receipt[2]] for receipt in receipts), default=0)
     counted = [
@@ -170,10 +170,17 @@ def check_unread(checker: Checker, user_id: str, user: Json, room_id: str, histo
         and events[event_id].state_key == user_id
         and events[event_id].content.get("membership") == "invite"
     ]
+
+    def is_read_by_own_message(event_id: str) -> bool:
+        """After a data loss, the log can have events before an own message that its server did not hold at the send."""
+        return "m.relates_to" not in events[event_id].content and any(
+            positions[event_id] <= position
+            and (not checker.rollbacks[user["server"]] or model.graph.is_in_past(event_id, log[position]))
+            for position in reversed(own_shown)
+        )
+
     upper = sum(
-        positions[event_id]
-        > (max(certain + entries[:1], default=0) if "m.relates_to" in events[event_id].content else upper_start)
-        for event_id in counted + invites
+        positions[event_id] > upper_start and not is_read_by_own_message(event_id) for event_id in counted + invites
     )
     lower = sum(
         positions[event_id] > lower_start and model.ranks[event_id] > receipt_rank and event_id not in model.redactable
