@@ -42,7 +42,7 @@ A bulk transfer beside hundreds of small flows was not compared.
 ## A sweep before release 0.5.0
 
 `./weft scenario sweep --seeds 810001-811000 --threads 3` ran at 50357cd8 for 93 minutes, at `nice 10` on a machine with a load of 30 to 120.
-It was stopped after 144 networks, which took 72 CPU-seconds on average. Seeds up to 810144 had started.
+It was stopped after 144 networks, which took 72 CPU-seconds on average. They are the seeds 810001 to 810144.
 None broke P4. 11 missed the heal target, 10 the byte guard and 74 the delivery guard. The earlier rate of 9 in 1,000 would give no break in about a quarter of such samples.
 
 `scenarios/camps.json` with the seeds 4701 to 4703 and `--fill-rate 4000` healed in 126, 121 and 124 s in the simulator, for bounds of 119, 121 and 112 s, so two broke P4.
