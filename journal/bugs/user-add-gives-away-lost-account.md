@@ -8,3 +8,4 @@
 - **Fix.** One rule for every disk. An added account becomes *unconfirmed* once an account row or an own join shows an earlier holder. Its password and logins stay, but it gets 503 and no pushes until `weft user confirm` or `weft user reset-password`. The confirmation adds no grant, so it revives no replaced password.
 - **Test.** `AccountMergeTest.accountThatIsAddedOnAnEmptyDiskReadsNoLostRoomWithoutAReset`, `addedAccountReadsARoomThatReturnsWithoutTheLogOnlyAfterAConfirmation`, `confirmationRevivesNoReplacedPassword`.
 - **Cost.** Former users need one more command. Accounts have the fields `added` and `unconfirmed`, which 0.4.0 ignores. An invite proves no earlier holder, so a newcomer can accept a lost user's invite until that user's account or one of their joins returns.
+- **Open.** The newcomer's other rows, such as the secret storage, replace the former holder's at the merge, which precedes the operator's decision. A fix must keep both versions until then; none was tried.

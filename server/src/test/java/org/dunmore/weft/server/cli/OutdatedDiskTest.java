@@ -154,6 +154,18 @@ class OutdatedDiskTest extends FederationFixture {
     }
 
     @Test
+    void rebuildAfterAWipeRevivesNoPassword() throws Exception {
+        wipeAfterResetThatSouthMissed();
+        federation.stopServer("north");
+        FileFault.deleteMirror(directory.resolve("north/data"));
+        Files.delete(directory.resolve("north/data/CURRENT"));
+
+        federation.startServer("north");
+
+        assertThatThrownBy(() -> logIn("north")).hasMessageContaining("operator for a new password");
+    }
+
+    @Test
     @ExpectedToFail(
             value = "an outdated replica is indistinguishable from a current one, and a split must refuse no send",
             withExceptions = AssertionError.class)

@@ -189,6 +189,25 @@ class AccountMergeTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "the other rows are merged before the operator says who holds the account",
+            withExceptions = AssertionError.class)
+    void addedAccountOfAnotherPersonReplacesNoAccountDataOfTheFormerHolder() {
+        String path = "/user/@nurse:camp.test/account_data/m.secret_storage.default_key";
+        getUser(lost, oldToken).put(path, "{'key':'former'}").assertOk();
+        restored = new ApiFixture(lost, new MemoryStore());
+        createUser(restored, SPLIT_PASSWORD);
+        getUser(restored, logIn(restored, SPLIT_PASSWORD))
+                .put(path, "{'key':'newcomer'}")
+                .assertOk();
+        mergeLogs();
+
+        resetPassword(restored, LOST_PASSWORD);
+
+        getUser(restored, logIn(restored, LOST_PASSWORD)).get(path).assertBody("{'key':'former'}");
+    }
+
+    @Test
     void confirmationRevivesNoReplacedPassword() {
         resetPassword(lost, LOST_PASSWORD);
         ApiFixture.runOnLoop(() -> restored.api.getAccounts().confirmHolder("nurse"));

@@ -21,7 +21,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -42,7 +41,7 @@ public final class Accounts {
     /** A property of a password hash, so it follows that hash through merges and ends with it. */
     private static final String TEMPORARY = "temporary";
 
-    /** A property of a password hash that was set after a wipe. Its value, {@link DataLoss#wallMillis}, identifies that wipe. */
+    /** A property of a password hash that was set after a wipe. Its value, {@link UnverifiedAccounts#findWipeMillis}, identifies that wipe. */
     private static final String WIPE_TIME = "wipe_ts";
 
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
@@ -372,8 +371,8 @@ public final class Accounts {
 
     CompletableFuture<ObjectNode> hashPassword(String clientId, String password) {
         return hasher.hashPassword(clientId, password).thenApply(passwordHash -> {
-            DataLoss wipe = findWipe();
-            return wipe == null ? passwordHash : passwordHash.put(WIPE_TIME, wipe.wallMillis());
+            Long wipeMillis = unverifiedAccounts.findWipeMillis();
+            return wipeMillis == null ? passwordHash : passwordHash.put(WIPE_TIME, wipeMillis);
         });
     }
 
@@ -382,17 +381,14 @@ public final class Accounts {
      * hold its replacement.
      */
     void requireCurrentPassword(String userId) {
-        DataLoss wipe = mayLackUsers() ? findWipe() : null;
-        JsonNode passwordHash = wipe == null ? null : findPasswordHash(userId);
-        if (wipe != null && passwordHash != null && passwordHash.path(WIPE_TIME).longValue(-1) != wipe.wallMillis()) {
+        Long wipeMillis = mayLackUsers() ? unverifiedAccounts.findWipeMillis() : null;
+        JsonNode passwordHash = findPasswordHash(userId);
+        if (wipeMillis != null
+                && passwordHash != null
+                && passwordHash.path(WIPE_TIME).longValue(-1) != wipeMillis) {
             throw ClientErrors.createCatchingUpError(
                     "passwords", "retry later, or ask the server's operator for a new password");
         }
-    }
-
-    private @Nullable DataLoss findWipe() {
-        DataLoss dataLoss = context.gateway().getRecovery().getStatus().dataLoss();
-        return dataLoss != null && dataLoss.cause() == DataLoss.Cause.EMPTY_DIRECTORY ? dataLoss : null;
     }
 
     /** Creates an account for a client. Nobody can log in to it again if {@code passwordHash} is null. */

@@ -15,6 +15,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
@@ -28,6 +29,10 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class UnverifiedAccounts {
     private static final String CONTENT_KEY = "org.dunmore.weft.registration_id";
+
+    /** The key and the field of the row that marks every returned password as unverified. It is no user ID. */
+    private static final String WIPE_KEY = "wipe_ts";
+
     private static final int ID_BYTES = 8;
     private static final byte[] JOIN_CONTENT = "{\"membership\":\"join\"}".getBytes(UTF_8);
 
@@ -40,6 +45,26 @@ public final class UnverifiedAccounts {
     UnverifiedAccounts(ServerContext context) {
         this.context = context;
         marks = new JsonTable(context.store(), Table.UNVERIFIED_ACCOUNTS);
+        DataLoss dataLoss = context.gateway().getRecovery().getStatus().dataLoss();
+        if (dataLoss != null && dataLoss.cause() == DataLoss.Cause.EMPTY_DIRECTORY) {
+            marks.put(JsonFields.createObject().put(WIPE_KEY, dataLoss.wallMillis()), WIPE_KEY);
+        } else if (dataLoss != null && dataLoss.cause() == DataLoss.Cause.RESTORED_BACKUP) {
+            deleteWipe();
+        }
+        context.gateway().getServerLog().addCompletionListener(this::deleteWipe);
+    }
+
+    /** Returns when this disk was found empty, until the server log is complete or a backup is restored. Later damage keeps it. */
+    @Nullable
+    Long findWipeMillis() {
+        ObjectNode row = marks.find(WIPE_KEY);
+        return row == null ? null : row.get(WIPE_KEY).longValue();
+    }
+
+    private void deleteWipe() {
+        if (marks.contains(WIPE_KEY)) {
+            marks.delete(WIPE_KEY);
+        }
     }
 
     /** Deletes the marks of a restored backup, because a later disk has written the same accounts' joins without them. */
