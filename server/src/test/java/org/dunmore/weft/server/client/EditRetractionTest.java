@@ -10,6 +10,7 @@ import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a client that holds an edit receives when the original is redacted. */
@@ -50,6 +51,22 @@ class EditRetractionTest {
         redactEvent(originalId);
 
         assertThat(listRedactedIds(token, "{}")).containsExactly(originalId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the last 100 edits get a redaction", withExceptions = AssertionError.class)
+    void syncRedactsTheFirstOfVeryManyEdits() {
+        bo.joinRoom(roomId).assertOk();
+        String originalId = bo.sendText(roomId, "old").getString("event_id");
+        String firstEditId = sendEdit(bo, originalId, "first");
+        for (int index = 0; index < 100; index++) {
+            sendEdit(bo, originalId, "edit" + index);
+        }
+        String token = amal.get("/sync").getString("next_batch");
+
+        redactEvent(originalId);
+
+        assertThat(listRedactedIds(token, "{}")).contains(firstEditId);
     }
 
     private String sendEdit(User sender, String originalId, String text) {
