@@ -9,10 +9,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RoomMoves;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -85,7 +87,7 @@ record RoomReopener(RoomUpgrades.Services services, UpgradeLinks links, Room roo
                     || (isClosed(event.getFrontierBefore()) && !isClosed(event.getFrontierAfter()))) {
                 continue;
             }
-            if (repeatsClosing(event, isEnded)) {
+            if (repeatsClosing(event, isEnded) || undoesReopening(event)) {
                 closings.add(event);
             } else if (followsEndedTombstone(event, isEnded)) {
                 closing = event;
@@ -112,6 +114,17 @@ record RoomReopener(RoomUpgrades.Services services, UpgradeLinks links, Room roo
                 && after.isClosed()
                 && !after.isClosedOnlyByType()
                 && streamTombstones(before).anyMatch(isEnded);
+    }
+
+    /** Returns whether {@code levels} are a copy that restores this room's own closing, because the right of whoever reopened it was revoked. */
+    private boolean undoesReopening(StateEvent levels) {
+        CopyMark mark = CopyMark.findMark(room, levels);
+        RoomId predecessorId = RoomMoves.findPredecessorId(room);
+        return mark != null
+                && predecessorId != null
+                && predecessorId.createEventId().equals(mark.findEventId())
+                && !isClosed(levels.getFrontierBefore())
+                && isClosed(levels.getFrontierAfter());
     }
 
     /** Omits a withdrawal, after which a change of the levels is a user's. An erased event may have had a link. */
