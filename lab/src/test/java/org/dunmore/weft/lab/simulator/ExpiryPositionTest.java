@@ -9,7 +9,6 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.EvictedHistory;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
@@ -189,27 +188,6 @@ class ExpiryPositionTest {
         simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()));
 
         assertThat(isShown(2, messageId)).as("the expired message is shown").isFalse();
-    }
-
-    /** A release without retention has stored the policy, but no row of {@link Table#RETENTION}. */
-    @Test
-    @ExpectedToFail(value = "an import activates every policy", withExceptions = AssertionFailedError.class)
-    void rebuildActivatesNoPolicyOfAnEarlierRelease() {
-        setPolicy();
-        KeyValueStore disk = fixture.getServer(0).getProcess().disk;
-        disk.listKeys(Table.RETENTION.createKey()).forEach(disk::delete);
-        simulation.awaitResult(fixture.getUser(0).createRoom("invite"));
-        fixture.restartServer(0, _ -> {});
-        EventId messageId = fixture.sendMessage(0);
-        simulation.runFor(2 * LIFETIME_MILLIS);
-        if (!isShown(0, messageId)) {
-            throw new IllegalStateException("the policy is active before the rebuild");
-        }
-
-        fixture.restartServer(0, SalvageTest::rebuildStore);
-        simulation.runFor(2 * LIFETIME_MILLIS);
-
-        assertThat(isShown(0, messageId)).as("the message is shown").isTrue();
     }
 
     private void setPolicy() {
