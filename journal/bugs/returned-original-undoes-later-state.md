@@ -14,3 +14,4 @@ The tester of this fix found three more faults:
 - **A leave and a rejoin, both reissued, left the user out:** each leave cancels the other branch's join. The copy is now sent again too if neither it nor its original wins.
 - **Peers got originals before their erasure,** because a restore had yet to import the copies. A salvaged copy now counts as held (`ReissuedEventRecoveryTest.originalIsErasedAtTheStartIfItsCopyIsSalvaged`). After a restore onto a new disk, the copies are elsewhere, so that remains.
 - **Open:** if a moderator's action and a later demotion were both reissued, each demotion cancels the other branch's action, and the moderator may not repeat it (`actionOfAModeratorWhoWasDemotedAfterItStays`).
+- **Open, not attempted:** a redaction or an edit that returns from a second gap names the original, and does not reach the copy (`ReissuedEventRecoveryTest.redactionOfAnOriginalRemovesItsCopy`).

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 0 loses its disk after a rebuild has reissued a message. Server 1, the room's other member, is down. Server 2 is a replica. */
 class ReissuedEventRecoveryTest {
@@ -111,6 +112,21 @@ class ReissuedEventRecoveryTest {
         fixture.restartServer(0, stopped -> stopped.salvageEvents(replaced));
 
         assertThat(fixture.isErased(0, originalId)).isTrue();
+    }
+
+    /** The redaction stands for one that a backup returns from a second gap. */
+    @Test
+    @ExpectedToFail(value = "a redaction of an original does not reach its copy", withExceptions = AssertionError.class)
+    void redactionOfAnOriginalRemovesItsCopy() {
+        fixture.splitNetwork(0);
+        fixture.restartServer(0, stopped -> stopped.restoreBackup(intactBackup));
+        simulation.runFor(30_000);
+        fixture.redactEvent(0, originalId);
+
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(120_000);
+
+        assertThat(listShownIds(0)).isEmpty();
     }
 
     private void acceptLoss() {
