@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [media](media.md): Files stay on their uploader's server until somebody opens them.
 - [file-references](file-references.md): Which parts of an event cite a file.
 - [read-receipts](read-receipts.md): Read receipts that stay true across a heal.
+- [large-room-gaps](large-room-gaps.md): Why the count of readers in a large room includes skipped messages.
 - [push](push.md): Push without work in the import.
 - [application-services](application-services.md): Bridges read the room's log, and a restore repeats no SMS.
 - [encryption-across-splits](encryption-across-splits.md): Replicated keys, so that encryption works in a split.

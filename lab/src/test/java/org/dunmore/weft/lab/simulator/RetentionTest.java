@@ -49,6 +49,18 @@ class RetentionTest {
     @Test
     void policyThatAnEarlierReleaseStoredStaysIgnoredAfterADiskLoss() {
         simulation.enableServerLogs();
+        assertEarlierPolicyStaysIgnored();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the server log records that the policy is ignored",
+            withExceptions = AssertionError.class)
+    void policyThatAnEarlierReleaseStoredStaysIgnoredWithoutAServerLog() {
+        assertEarlierPolicyStaysIgnored();
+    }
+
+    private void assertEarlierPolicyStaysIgnored() {
         List.of(0, 1, 2).forEach(index -> fixture.restartServer(index, _ -> {}));
         EventId policyId = setPolicy(0);
         fixture.awaitEvent(1, policyId);
