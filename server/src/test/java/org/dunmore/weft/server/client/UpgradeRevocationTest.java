@@ -5,6 +5,8 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.auth.Membership;
 import java.util.List;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
@@ -253,6 +255,88 @@ class UpgradeRevocationTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(RoomUpgradeTest.listBodies(creator, newId)).contains("kept");
+    }
+
+    @Test
+    void longChainOfGrantsEvadesNoRevocation() {
+        federation.splitOff(north);
+        admin.changeMembership(roomId, "ban", moderator.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        List.of(moderator, member).forEach(user -> awaitMembership(newId, user, "join"));
+        User partner = west.registerUser("partner");
+        creator.changeMembership(newId, "invite", partner.id).assertOk();
+        partner.joinRoom(newId).assertOk();
+        federation.exchangeEvents();
+        setLevel(moderator, newId, member, 50);
+        federation.exchangeEvents();
+        List<User> holders = List.of(member, partner);
+        for (int index = 0; index < 40; index++) {
+            User holder = holders.get(index % 2);
+            setLevel(holder, newId, holders.get(1 - index % 2), 50);
+            setLevel(holder, newId, holder, 0);
+        }
+        member.changeMembership(newId, "ban", guest.id).assertOk();
+        federation.healSplit();
+
+        awaitMembership(newId, guest, "leave");
+        awaitLevel(newId, member, "");
+    }
+
+    @Test
+    void erasedCopyOfAKickIsNotRepeated() {
+        federation.splitOff(north);
+        admin.changeMembership(roomId, "kick", moderator.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        federation.healSplit();
+        awaitMembership(newId, moderator, "leave");
+        federation.awaitQuiescence();
+        creator.changeMembership(newId, "invite", moderator.id).assertOk();
+        federation.exchangeEvents();
+        moderator.joinRoom(newId).assertOk();
+        putState(moderator, newId, TOPIC, "{'topic':'kept'}");
+        federation.exchangeEvents();
+        for (ApiFixture server : List.of(west, east, north)) {
+            Room room = server.getRoom(newId);
+            ApiFixture.runOnLoop(() -> {
+                room.getStateGraph().listEventsOfKey("m.room.member", moderator.id).stream()
+                        .filter(event -> event.getMembership() == Membership.LEAVE)
+                        .forEach(event -> room.eraseContent(event.getPosition(), null));
+                server.restartServer();
+            });
+        }
+        federation.awaitQuiescence();
+
+        assertThat(readMembership(newId, moderator)).isEqualTo("join");
+        assertThat(readValue(newId, TOPIC, "/topic")).isEqualTo("kept");
+    }
+
+    @Test
+    void repeatedTombstoneRemovesNobodyFromAPublicReplacement() {
+        putState(creator, roomId, JOIN_RULES, "{'join_rule':'public'}");
+        String newId = upgradeAndMove(roomId);
+        guest.joinRoom(newId).assertOk();
+        putState(creator, roomId, TOMBSTONE, "{}");
+        putState(creator, roomId, JOIN_RULES, "{'join_rule':'invite'}");
+        creator.changeMembership(roomId, "ban", member.id).assertOk();
+        putState(creator, roomId, TOMBSTONE, "{'replacement_room':'%s'}".formatted(newId));
+        federation.awaitQuiescence();
+
+        assertThat(readMembership(newId, guest)).isEqualTo("join");
+        awaitMembership(newId, member, "ban");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the target's rank is the one that the replacement showed", withExceptions = AssertionError.class)
+    void promotionInTheOldRoomCancelsAConcurrentBanOfThatUserInTheReplacement() {
+        federation.splitOff(north);
+        setLevel(admin, roomId, member, 100);
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, moderator, "join");
+        moderator.changeMembership(newId, "ban", member.id).assertOk();
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(readMembership(newId, member)).isNotEqualTo("ban");
     }
 
     private String readMembership(String readRoomId, User user) {

@@ -205,10 +205,12 @@ final class EntryMerger {
                         .anyMatch(mark -> mark != null && mark.coversWrite(write));
     }
 
-    /** An erased event has lost its mark, so an erased ban or seal can be a copy of any. */
+    /** An erased event has lost its mark, so it can be the copy of any restriction whose effect it has. */
     private boolean hasEffectOf(CopiedRegister register, StateWrite copy, StateWrite write) {
         if (copy.isErased()) {
-            return write.isBanOrSeal() && copy.isBanOrSeal();
+            return (register.isRestriction(write) || write.isBanOrSeal() || write.isKick())
+                    && !StateWrite.isOwnMembership(copy.event())
+                    && register.getValue(copy) <= register.getValue(write);
         }
         CopyMark mark = graph.getIndex(copy.room()).isMarked(copy) ? copy.findMark() : null;
         return mark != null

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,6 +19,11 @@ final class RevokedWrites {
     /** The sum of the rooms' change counts for which {@link #checkedEventCount} holds. */
     private int checkedChangeCount;
 
+    /** Keeps the verdicts of a running scan while the sum of the rooms' lengths is {@link #scanRoomLength}. */
+    private @Nullable EntryMerger scanMerger;
+
+    private long scanRoomLength;
+
     RevokedWrites(UpgradeGraph graph) {
         this.graph = graph;
         index = graph.getIndex(graph.getTarget().room());
@@ -32,12 +38,18 @@ final class RevokedWrites {
             checkedChangeCount = changeCount;
             checkedEventCount = 0;
         }
+        scanMerger = null;
         return IntStream.range(checkedEventCount, index.getEventCount())::iterator;
     }
 
     /** Returns whether the event has a revoked write. */
     boolean checkEvent(int eventIndex) {
-        List<StateWrite> writes = listRevokedWrites(eventIndex);
+        long roomLength = graph.nodes.stream().mapToLong(node -> node.room().getLength()).sum();
+        EntryMerger merger = scanMerger != null && roomLength == scanRoomLength ? scanMerger : new EntryMerger(graph);
+        scanMerger = eventIndex + 1 < index.getEventCount() ? merger : null;
+        scanRoomLength = roomLength;
+        List<StateWrite> writes =
+                index.listWrites(eventIndex).stream().filter(merger::isRevoked).toList();
         revokedEvents.set(eventIndex, !writes.isEmpty());
         for (StateWrite write : writes) {
             LevelDocument.Entry entry = write.entry();

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * arrive after the write, or be undone. {@link CopySource} is the opposite direction. An instance is valid until one of the rooms changes.
  */
 final class SenderRights {
-    /** The longest chain of grants that is followed. */
+    /** Bounds the recursion. A longer chain of grants is decided in parts, from its oldest end. */
     private static final int MAX_GRANT_DEPTH = 32;
 
     /** A copy after this many of its key stays, so that two servers with different events of an old room cannot alternate without end. */
@@ -27,6 +29,9 @@ final class SenderRights {
     private final Map<StateWrite, Boolean> verdicts = new HashMap<>();
     private int grantDepth;
 
+    /** The write at {@link #MAX_GRANT_DEPTH}, which must be decided before the running checks are repeated. */
+    private @Nullable StateWrite deferredWrite;
+
     SenderRights(UpgradeGraph graph, EntryMerger merger) {
         this.graph = graph;
         this.merger = merger;
@@ -34,16 +39,47 @@ final class SenderRights {
 
     /** Returns whether the sender of {@code write} lacked the right to it. A join is checked as if it had no invite. */
     boolean isRevoked(StateWrite write) {
-        if (graph.getNode(write.room()).predecessor() == null || grantDepth >= MAX_GRANT_DEPTH) {
+        if (graph.getNode(write.room()).predecessor() == null) {
+            return false;
+        }
+        if (grantDepth > 0 || verdicts.containsKey(write)) {
+            return checkWrite(write);
+        }
+        Deque<StateWrite> pendingWrites = new ArrayDeque<>(List.of(write));
+        while (!pendingWrites.isEmpty()) {
+            StateWrite pending = pendingWrites.getFirst();
+            verdicts.remove(pending);
+            var _ = checkWrite(pending);
+            if (deferredWrite == null) {
+                pendingWrites.removeFirst();
+            } else {
+                verdicts.put(pending, false);
+                pendingWrites.addFirst(deferredWrite);
+                deferredWrite = null;
+            }
+        }
+        return verdicts.getOrDefault(write, false);
+    }
+
+    /** The result has no meaning while {@link #deferredWrite} is set. */
+    private boolean checkWrite(StateWrite write) {
+        Boolean knownVerdict = verdicts.get(write);
+        if (knownVerdict != null || deferredWrite != null) {
+            return Boolean.TRUE.equals(knownVerdict);
+        }
+        if (grantDepth >= MAX_GRANT_DEPTH) {
+            deferredWrite = write;
             return false;
         }
         // The provisional verdict ends a cycle, which forged marks can form.
-        Boolean verdict = verdicts.putIfAbsent(write, false);
-        if (verdict == null) {
-            grantDepth++;
-            verdict = lacksRight(write) && !isRepeatedCopy(write);
-            grantDepth--;
+        verdicts.put(write, false);
+        grantDepth++;
+        boolean verdict = lacksRight(write) && !isRepeatedCopy(write);
+        grantDepth--;
+        if (deferredWrite == null) {
             verdicts.put(write, verdict);
+        } else {
+            verdicts.remove(write);
         }
         return verdict;
     }

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.core.state.StateEvent;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -87,18 +89,32 @@ final class UpgradeGraph {
                         .filter(other -> rooms.contains(other) && links.isPredecessor(room, other))
                         .toList();
         int snapshotFrontier = successor != null && replacements.contains(successor)
-                ? links.getSnapshotFrontier(room, successor)
+                ? findSnapshotFrontier(links, room, successor)
                 : StateGraph.EMPTY_FRONTIER;
         return new Node(
                 room,
                 predecessor,
-                predecessor == null ? StateGraph.EMPTY_FRONTIER : links.getSnapshotFrontier(predecessor, room),
+                predecessor == null ? StateGraph.EMPTY_FRONTIER : findSnapshotFrontier(links, predecessor, room),
                 successor,
                 Stream.concat(
                                 Stream.of(snapshotFrontier),
-                                replacements.stream().map(other -> links.getSnapshotFrontier(room, other)))
+                                replacements.stream().map(other -> findSnapshotFrontier(links, room, other)))
                         .toList(),
                 successor == null ? List.of() : links.listTombstones(room));
+    }
+
+    /** A tombstone that is sent again after a withdrawal does not move the snapshot, from which the first one created {@code successor}. */
+    private static int findSnapshotFrontier(UpgradeLinks links, Room room, Room successor) {
+        int frontier = links.getSnapshotFrontier(room, successor);
+        List<StateEvent> earlierEvents = links.streamTombstoneEvents(room, successor.getId())
+                .filter(event -> room.getStateGraph().includesEvent(frontier, event))
+                .toList();
+        return earlierEvents.stream()
+                .filter(event -> earlierEvents.stream()
+                        .noneMatch(other -> room.getStateGraph().includesEvent(event.getFrontierBefore(), other)))
+                .min(Comparator.comparing(StateEvent::getId))
+                .map(StateEvent::getFrontierBefore)
+                .orElse(frontier);
     }
 
     @Nullable

@@ -57,6 +57,7 @@ final class WriteIndex {
 
     private final UpgradeLinks links;
     private final UpgradeGraph.Node node;
+    private final List<StateEvent> snapshotTombstones;
     private final Function<RoomId, @Nullable Room> roomFinder;
 
     // The bits of these sets are the indexes of state events.
@@ -86,6 +87,12 @@ final class WriteIndex {
         this.node = node;
         this.roomFinder = roomFinder;
         room = node.room();
+        Room successor = node.successor();
+        snapshotTombstones = successor == null
+                ? List.of()
+                : links.streamTombstoneEvents(room, successor.getId())
+                        .filter(tombstone -> tombstone.getFrontierBefore() == node.getSnapshotFrontier())
+                        .toList();
         redactableCopies = room.getStateGraph().createEventList();
     }
 
@@ -105,8 +112,12 @@ final class WriteIndex {
         return changeCount;
     }
 
+    /** Includes a write between a withdrawal and a new tombstone for the same successor. */
     boolean followsUpgrade(StateWrite write) {
-        return links.followsUpgrade(room, write.event());
+        return links.followsUpgrade(room, write.event())
+                || snapshotTombstones.stream()
+                        .anyMatch(tombstone ->
+                                room.getStateGraph().includesEvent(write.event().getFrontierBefore(), tombstone));
     }
 
     void readEvents(int maxCount) {
@@ -139,7 +150,7 @@ final class WriteIndex {
         }
         postUpgradeEvents.set(
                 event.getIndex(),
-                mark == null && !write.isIncludedIn(node.getSnapshotFrontier()) && links.followsUpgrade(room, event));
+                mark == null && !write.isIncludedIn(node.getSnapshotFrontier()) && followsUpgrade(write));
         if (concernsSuccessor(write)) {
             changeCount++;
         }
