@@ -5,9 +5,9 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.auth.Membership;
 import java.util.List;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -326,7 +326,9 @@ class UpgradeRevocationTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the target's rank is the one that the replacement showed", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the target's rank is the one that the replacement showed",
+            withExceptions = AssertionError.class)
     void promotionInTheOldRoomCancelsAConcurrentBanOfThatUserInTheReplacement() {
         federation.splitOff(north);
         setLevel(admin, roomId, member, 100);

@@ -24,6 +24,7 @@ final class EntryMerger {
 
     private final UpgradeGraph graph;
     private final Map<List<Room>, CopySource> sourcesByRooms = new HashMap<>();
+    private final Map<StateWrite, Boolean> acceptanceByWrite = new HashMap<>();
     private final SenderRights rights;
 
     /**
@@ -154,6 +155,10 @@ final class EntryMerger {
     }
 
     private boolean isAccepted(StateWrite write) {
+        return acceptanceByWrite.computeIfAbsent(write, this::isAcceptedByLaterRooms);
+    }
+
+    private boolean isAcceptedByLaterRooms(StateWrite write) {
         return graph.nodes.stream()
                 .map(UpgradeGraph.Node::room)
                 .filter(room -> graph.precedesRoom(write.room(), room))

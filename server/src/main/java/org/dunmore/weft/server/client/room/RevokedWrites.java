@@ -1,10 +1,10 @@
 package org.dunmore.weft.server.client.room;
 
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the writes in the target of an upgrade that {@link SenderRights} revokes, and adds them to the keys and entries that may need a copy. */
 final class RevokedWrites {
@@ -44,7 +44,8 @@ final class RevokedWrites {
 
     /** Returns whether the event has a revoked write. */
     boolean checkEvent(int eventIndex) {
-        long roomLength = graph.nodes.stream().mapToLong(node -> node.room().getLength()).sum();
+        long roomLength =
+                graph.nodes.stream().mapToLong(node -> node.room().getLength()).sum();
         EntryMerger merger = scanMerger != null && roomLength == scanRoomLength ? scanMerger : new EntryMerger(graph);
         scanMerger = eventIndex + 1 < index.getEventCount() ? merger : null;
         scanRoomLength = roomLength;

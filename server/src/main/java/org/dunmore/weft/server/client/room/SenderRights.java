@@ -1,7 +1,7 @@
 package org.dunmore.weft.server.client.room;
 
-import java.util.Deque;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,18 +1,20 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.core.state.StateEvent;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class UpgradeGraph {
 
     private final Map<RoomId, Node> nodesByRoomId = new HashMap<>();
     private final Map<RoomId, WriteIndex> indexes = new LinkedHashMap<>();
+    private final Map<Room, Set<Room>> precedingRoomsByRoom = new HashMap<>();
 
     /**
      * One room of the graph.
@@ -142,6 +145,17 @@ final class UpgradeGraph {
 
     /** Returns whether the writes of {@code earlier} reach {@code later}, by a snapshot or by copies. */
     boolean precedesRoom(Room earlier, Room later) {
+        return precedingRoomsByRoom
+                .computeIfAbsent(
+                        later,
+                        _ -> nodes.stream()
+                                .map(Node::room)
+                                .filter(room -> reachesRoom(room, later))
+                                .collect(Collectors.toSet()))
+                .contains(earlier);
+    }
+
+    private boolean reachesRoom(Room earlier, Room later) {
         return listLaterRooms(earlier).contains(later)
                 || Stream.iterate(getNode(later).predecessor, Objects::nonNull, room -> getNode(room).predecessor)
                         .anyMatch(earlier::equals);
