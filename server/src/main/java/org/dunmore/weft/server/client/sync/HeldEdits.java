@@ -58,7 +58,7 @@ final class HeldEdits {
 
     private boolean isRemovedWithOriginal(int position) {
         ShownEvent shown = view.showEvent(position, view.createDependencies());
-        StoredEvent redaction = shown == null || shown.body().erasure() != null ? null : shown.redaction();
+        StoredEvent redaction = shown == null || shown.localBody().erasure() != null ? null : shown.redaction();
         return redaction != null && redaction.getPosition() == position;
     }
 }
