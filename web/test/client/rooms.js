@@ -213,6 +213,45 @@ test("a write at the storage quota deletes only the largest cached page of event
   await findMessage(page, "unsent text").waitFor();
 });
 
+test("the writes of one task at the storage quota read the cache once", async () => {
+  const [user] = await pages.registerUsers(0);
+  for (const name of ["First", "Second", "Third"]) await user.createRoom(name);
+  const page = await pages.logInUser(user);
+  await page.goto("about:blank");
+  await page.addInitScript((probeKey) => {
+    const { getItem, setItem } = Storage.prototype;
+    localStorage.setItem(probeKey, "{}");
+    globalThis.storageCounts = { refusedWrites: 0, probeReads: 0 };
+    const counts = { ...storageCounts };
+    const countCall = (name) => {
+      counts[name]++;
+      queueMicrotask(() => {
+        if (counts.refusedWrites > storageCounts.refusedWrites) Object.assign(storageCounts, counts);
+        Object.assign(counts, { refusedWrites: 0, probeReads: 0 });
+      });
+    };
+    Storage.prototype.getItem = function (key) {
+      if (key === probeKey) countCall("probeReads");
+      return getItem.call(this, key);
+    };
+    Storage.prototype.setItem = function (key, value) {
+      if (!key.startsWith("weft.cachedEvents.")) return setItem.call(this, key, value);
+      countCall("refusedWrites");
+      throw new DOMException("the quota is exceeded", "QuotaExceededError");
+    };
+  }, `weft.cache.${user.id} probe`);
+  await page.goto(page.link.url);
+
+  await waitUntil("one task has written all rooms", () =>
+    page.evaluate(() => {
+      dispatchEvent(new Event("pagehide"));
+      return storageCounts.refusedWrites >= 3;
+    }),
+  );
+
+  assert.equal(await page.evaluate(() => storageCounts.probeReads), 1);
+});
+
 test("a long word is laid out in parts, and keeps its text", async () => {
   const [user] = await pages.registerUsers(0);
   const roomId = await user.createRoom("Words");

@@ -11,6 +11,13 @@ const SESSION_KEY = "weft.session";
  */
 const CACHE_CATEGORIES = ["cachedEvents", "cache"];
 
+/**
+ * The lengths of the cached values by category and key, from a write at the quota until the next microtask. It can name
+ * deleted values.
+ * @type {Map<Category, Map<string, number>> | undefined}
+ */
+let cacheLengths;
+
 const storedSession = localStorage.getItem(SESSION_KEY);
 
 /**
@@ -94,35 +101,48 @@ export function writeValue(category, name, value) {
   const key = getPrefix(category) + name;
   if (value === null) return localStorage.removeItem(key);
   const text = JSON.stringify(value);
-  /** @type {string[] | undefined} */
-  let evictableKeys;
   for (;;) {
     try {
-      return localStorage.setItem(key, text);
+      localStorage.setItem(key, text);
+      cacheLengths?.get(category)?.set(key, text.length);
+      return;
     } catch (error) {
-      evictableKeys ??= listEvictableKeys(key, text.length);
-      const evictedKey = evictableKeys.shift();
+      loadCacheLengths().get(category)?.set(key, text.length);
+      const evictedKey = evictLongestValue();
       if (!evictedKey) throw error;
-      localStorage.removeItem(evictedKey);
       if (evictedKey === key) return;
     }
   }
 }
 
-/**
- * Returns the keys of the cache by category, and there with the longest value first.
- * @param {string} writtenKey it counts with `writtenLength`, if it belongs to the cache
- * @param {number} writtenLength
- */
-function listEvictableKeys(writtenKey, writtenLength) {
-  const keys = [...new Set([...Object.keys(localStorage), writtenKey])];
-  return CACHE_CATEGORIES.flatMap((category) =>
-    keys
-      .filter((key) => key.startsWith(getPrefix(category)))
-      .map((key) => ({ key, length: key === writtenKey ? writtenLength : (localStorage.getItem(key)?.length ?? 0) }))
-      .sort((first, second) => second.length - first.length)
-      .map(({ key }) => key),
-  );
+/** Reads the cache once for all writes of the running script, which may save thousands of rooms. */
+function loadCacheLengths() {
+  if (!cacheLengths) {
+    cacheLengths = new Map(
+      CACHE_CATEGORIES.map((category) => [
+        category,
+        new Map(listKeys(category).map((key) => [key, localStorage.getItem(key)?.length ?? 0])),
+      ]),
+    );
+    queueMicrotask(() => {
+      cacheLengths = undefined;
+    });
+  }
+  return cacheLengths;
+}
+
+/** Deletes the longest value of the first cache category that has any, and returns its key. */
+function evictLongestValue() {
+  const lengthsByKey = [...loadCacheLengths().values()].find((lengths) => lengths.size > 0);
+  if (!lengthsByKey) return undefined;
+  let longestKey = "";
+  let maxLength = -1;
+  lengthsByKey.forEach((length, key) => {
+    if (length > maxLength) [longestKey, maxLength] = [key, length];
+  });
+  lengthsByKey.delete(longestKey);
+  localStorage.removeItem(longestKey);
+  return longestKey;
 }
 
 /** @param {Category[]} categories */
