@@ -73,6 +73,14 @@ final class FakeGateway implements RoomGateway {
     Set<String> reportedContacts = Set.of();
     List<String> lastCandidateServers = List.of();
     BiFunction<String, byte[], byte[]> queryHandler;
+    private final Map<String, ReadReceipt> receiptsBySubject = new HashMap<>();
+    private BiConsumer<Room, String> receiptListener;
+
+    /** Delivers {@code receipt} as a peer does. A subject has one receipt for all rooms. */
+    void deliverReceipt(Room room, ReadReceipt receipt) {
+        receiptsBySubject.put(receipt.subject(), receipt);
+        receiptListener.accept(room, receipt.subject());
+    }
 
     @Override
     public Set<String> listUnverifiedFiles(Room room, int position, byte[] content) {
@@ -196,11 +204,13 @@ final class FakeGateway implements RoomGateway {
 
             @Override
             public @Nullable ReadReceipt findReceipt(Room room, String subject) {
-                return null;
+                return receiptsBySubject.get(subject);
             }
 
             @Override
-            public void setListener(BiConsumer<Room, String> listener) {}
+            public void setListener(BiConsumer<Room, String> listener) {
+                receiptListener = listener;
+            }
         };
     }
 

@@ -131,8 +131,7 @@ final class ReceiptImporter {
             long timestamp = Math.min(receipt.version(), context.time().getWallMillis());
             receipt.ranges().stream()
                     .limit(1)
-                    .forEach(range -> receipts.storePublicPrefix(
-                            room, receipt.subject(), ReadPrefix.fromRange(room, range), timestamp));
+                    .forEach(range -> receipts.storePublicRange(room, receipt.subject(), range, timestamp));
         } else {
             List<ReadPrefix> prefixes = receipt.ranges().stream()
                     .map(range -> ReadPrefix.fromRange(room, range))

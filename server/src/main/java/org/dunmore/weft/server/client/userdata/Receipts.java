@@ -209,16 +209,25 @@ public final class Receipts {
                 .orElse(-1);
     }
 
-    void storePublicPrefix(Room room, String userId, ReadPrefix prefix, long timestamp) {
-        int threadRoot = prefix.coversThreads() ? ReadMarker.UNTHREADED : ReadMarker.MAIN_TIMELINE;
-        storeReceipt(
+    /** Stores a signed receipt. Other users see only the prefix of {@code range}, but a local user's counts omit all of it. */
+    void storePublicRange(Room room, String userId, ReadRange range, long timestamp) {
+        int prefixPosition = ReadPrefix.fromRange(room, range).position();
+        List<Integer> headPositions = Identifiers.isUserOfServer(userId, serverName)
+                ? range.heads().stream().map(room::findPosition).toList()
+                : List.of();
+        Slot slot = createPublicSlot(range.coversThreads());
+        Receipt stored = getReceipts(room).byUser.getOrDefault(userId, Map.of()).get(slot);
+        Receipt retained = stored != null && stored.marker().position() >= prefixPosition ? stored : null;
+        updateReceipt(
                 room,
                 userId,
-                createPublicSlot(prefix.coversThreads()),
-                threadRoot,
-                room.getEvent(prefix.position()),
-                true,
-                timestamp);
+                slot,
+                range.coversThreads() ? ReadMarker.UNTHREADED : ReadMarker.MAIN_TIMELINE,
+                retained != null
+                        ? retained.eventId()
+                        : room.getEvent(prefixPosition).getId(),
+                old -> old.advanceInLog(prefixPosition).addHeads(headPositions),
+                retained != null ? retained.timestamp() : timestamp);
     }
 
     private static Slot createPublicSlot(boolean coversThreads) {
@@ -341,7 +350,7 @@ public final class Receipts {
                     json.get("user_id").stringValue(),
                     slot,
                     threadRoot,
-                    room.getEvent(position),
+                    room.getEvent(position).getId(),
                     // A later receipt may already be stored.
                     old -> old.position() > salvaged.position()
                                     || (old.position() == salvaged.position() && salvaged.orderLength() == 0)
@@ -366,7 +375,7 @@ public final class Receipts {
                 userId,
                 slot,
                 threadRoot,
-                event,
+                event.getId(),
                 old -> isArrivalOrder
                         ? old.advanceInLog(event.getPosition())
                         : old.advanceTo(views.apply(room), event.getPosition()),
@@ -379,7 +388,7 @@ public final class Receipts {
             String userId,
             Slot slot,
             int threadRoot,
-            StoredEvent event,
+            EventId eventId,
             UnaryOperator<ReadMarker> update,
             long timestamp) {
         String roomId = room.getId().toString();
@@ -391,8 +400,8 @@ public final class Receipts {
         ReadMarker oldMarker = replaced == null ? ReadMarker.createEmpty(threadRoot) : replaced.marker();
         ReadMarker marker = update.apply(oldMarker);
         if (!marker.equals(oldMarker)) {
-            Receipt receipt = new Receipt(
-                    userId, slot.type, slot.threadId, event.getId(), marker, timestamp, stream.incrementAndGet());
+            Receipt receipt =
+                    new Receipt(userId, slot.type, slot.threadId, eventId, marker, timestamp, stream.incrementAndGet());
             Receipt expired = receipts.addReceipt(receipt);
             if (expired != null) {
                 storedReceipts.delete(expired.createKey(roomId));
