@@ -5,4 +5,4 @@
 - **Cause.** The join counted as the record of the copy, although the two are replicated separately.
 - **Fix.** The new room's tags, which are in the server log with the other settings, are that record. A move without them copies again.
 - **Test.** `UpgradeMoveTest.settingsAreCopiedAgainIfADataLossRemovesOnlyTheirCopy`.
-- **Cost.** An empty `m.tag` for a user who has only push rules or an `m.direct` entry for the room.
+- **Cost.** An empty `m.tag` for each moved user without tags for the room.

@@ -8,11 +8,15 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import java.util.List;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Only a cancellation, or a user who may upgrade, ends the link between two rooms. Bans follow it in both directions. */
 @Tag("slow")
@@ -100,6 +104,115 @@ class UpgradeLinkTest extends UpgradeFixture {
         List.of(lastId, middleId, roomId).forEach(id -> awaitMembership(id, member, "leave"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changedLevelsOfTheOldRoomGiveNoRightToEndTheUpgrade(boolean isUpgraderDemoted) {
+        String oldId = federation.createRoom(creator, """
+                {'power_level_content_override':{
+                'users':{'@moderator:b.test':100,'@admin:c.test':100},'events':{'m.room.tombstone':100}}}""", moderator, admin);
+        String newId = upgradeRoom(moderator, oldId);
+        awaitMembership(newId, admin, "join");
+        setLevel(moderator, newId, admin, 0);
+        federation.awaitQuiescence();
+        if (isUpgraderDemoted) {
+            setLevel(moderator, oldId, moderator, 50);
+            federation.exchangeEvents();
+        } else {
+            removeTombstoneThreshold(admin, oldId);
+            setLevel(admin, oldId, admin, 0);
+        }
+
+        assertWithdrawalIsForbidden(admin, oldId);
+    }
+
+    @Test
+    void bannedCreatorGivesNoMemberTheRightToEndTheUpgrade() {
+        String oldId = federation.createRoom(
+                creator, "{'creation_content':{'additional_creators':['@admin:c.test']}}", admin, member);
+        String newId = upgradeRoom(creator, oldId);
+        List.of(admin, member).forEach(user -> awaitMembership(newId, user, "join"));
+        creator.changeMembership(newId, "ban", admin.id).assertOk();
+        federation.awaitQuiescence();
+        removeTombstoneThreshold(admin, oldId);
+        federation.awaitQuiescence();
+
+        assertWithdrawalIsForbidden(member, oldId);
+    }
+
+    @Test
+    void serverThatHasLeftTheReplacementEndsNoUpgrade() {
+        String newId = upgradeAndMove(roomId);
+        admin.post("/rooms/" + newId + "/leave", "{}").assertOk();
+        federation.awaitQuiescence();
+
+        assertWithdrawalIsForbidden(admin, roomId);
+    }
+
+    @Test
+    void upgraderWhoHasLeftTheReplacementCanEndTheUpgrade() {
+        String newId = upgradeRoom(admin, roomId);
+        awaitMembership(newId, member, "join");
+        admin.post("/rooms/" + newId + "/leave", "{}").assertOk();
+        federation.awaitQuiescence();
+
+        admin.put("/rooms/" + roomId + "/state/" + TOMBSTONE, "{}").assertOk();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a server that lacks the replacement cannot read its bans",
+            withExceptions = AssertionError.class)
+    void bannedUserWhoseServerLacksTheReplacementEndsNoUpgrade() {
+        federation.splitOff(north);
+        String newId = upgradeRoom(creator, roomId);
+        creator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        creator.changeMembership(newId, "ban", admin.id).assertOk();
+        federation.awaitQuiescence();
+        north.pullFrom(west, roomId);
+
+        assertThat(admin.put("/rooms/" + roomId + "/state/" + TOMBSTONE, "{}").status())
+                .isEqualTo(403);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void substituteAfterAWithdrawnUpgradeMovesTheMembers(boolean isRedacted) {
+        String oldId = createRoom(DEFAULT_VERSION, 150);
+        upgradeAndMove(oldId);
+        if (isRedacted) {
+            redactState(creator, oldId, TOMBSTONE);
+        } else {
+            putState(creator, oldId, TOMBSTONE, "{}");
+        }
+        creator.post("/rooms/" + oldId + "/leave", "{}").assertOk();
+        federation.awaitQuiescence();
+        String newId = upgradeRoom(admin, oldId);
+        federation.awaitQuiescence();
+
+        assertThat(upgradeRoom(admin, oldId)).isEqualTo(newId);
+        assertThat(listJoinedRooms(member)).contains(newId);
+        assertThat(member.get("/rooms/" + newId + "/state/" + TOPIC).getString("topic"))
+                .isEqualTo("original");
+    }
+
+    @Test
+    void banThatADemotionCancelsLeavesTheUserInBothRooms() {
+        String newId = upgradeAndMove(roomId);
+        // The upgrader's server must not repeat the ban, because the demotion would not cancel that copy.
+        federation.splitOff(east);
+        setLevel(admin, newId, moderator, 0);
+        moderator.changeMembership(newId, "ban", member.id).assertOk();
+        federation.awaitQuiescence();
+        assertThat(moderator
+                        .get("/rooms/" + roomId + "/state/m.room.member/" + member.id)
+                        .getString("membership"))
+                .isEqualTo("ban");
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        List.of(roomId, newId).forEach(id -> awaitMembership(id, member, "join"));
+    }
+
     @Test
     void canceledBanOfTheReplacementIsUndoneInTheOldRoom() {
         String newId = upgradeAndMove(roomId);
@@ -111,5 +224,18 @@ class UpgradeLinkTest extends UpgradeFixture {
         awaitMembership(roomId, member, "invite");
         federation.awaitQuiescence();
         awaitMembership(newId, member, "join");
+    }
+
+    private static void removeTombstoneThreshold(User sender, String oldId) {
+        ObjectNode levels = (ObjectNode) RoomUpgradeTest.getState(sender, oldId, EventTypes.POWER_LEVELS);
+        levels.withObjectProperty("events").put(TOMBSTONE, 0);
+        putState(sender, oldId, EventTypes.POWER_LEVELS, levels.toString());
+    }
+
+    private static void assertWithdrawalIsForbidden(User user, String oldId) {
+        String tombstonePath = "/rooms/" + oldId + "/state/" + TOMBSTONE;
+        String eventId = user.get(tombstonePath + "?format=event").getString("event_id");
+        user.put(tombstonePath, "{}").assertError(403, "M_FORBIDDEN");
+        user.put("/rooms/" + oldId + "/redact/" + eventId + "/1", "{}").assertError(403, "M_FORBIDDEN");
     }
 }

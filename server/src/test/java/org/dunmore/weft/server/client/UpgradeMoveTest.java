@@ -18,6 +18,8 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Declines;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
@@ -53,13 +55,31 @@ class UpgradeMoveTest extends UpgradeFixture {
     }
 
     @Test
-    void settingsAreCopiedAgainIfADataLossRemovesOnlyTheirCopy() {
+    void settingsThatFollowTheMoveAreNotCopiedAfterADataLoss() {
+        String middleId = upgradeAndMove(roomId);
+        String lastId = upgradeAndMove(middleId);
+        federation.awaitQuiescence();
+        String tagsPath = "/user/" + moderator.id + "/rooms/%s/tags";
+        moderator.put(tagsPath.formatted(roomId) + "/m.lowpriority", "{}").assertOk();
+        moderator.put("/pushrules/global/room/" + roomId, "{'actions':[]}").assertOk();
+        RoomUpgradeTest.restartWithoutFinishedSteps(east);
+        federation.awaitQuiescence();
+
+        for (String newId : List.of(middleId, lastId)) {
+            moderator.get(tagsPath.formatted(newId)).assertBody("{'tags':{}}");
+            moderator.get("/pushrules/global/room/" + newId).assertError(404, "M_NOT_FOUND");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void settingsAreCopiedAgainIfADataLossRemovesOnlyTheirCopy(boolean isUpgradedTwice) {
         String tagsPath = "/user/" + moderator.id + "/rooms/%s/tags";
         moderator.put(tagsPath.formatted(roomId) + "/m.favourite", "{}").assertOk();
         moderator.put("/pushrules/global/room/" + roomId, "{'actions':[]}").assertOk();
         MemoryStore backup = new MemoryStore();
         ApiFixture.runOnLoop(() -> ApiFixture.copyStore(east.store, backup));
-        String newId = upgradeAndMove(roomId);
+        String newId = upgradeAndMove(isUpgradedTwice ? upgradeAndMove(roomId) : roomId);
         federation.awaitQuiescence();
 
         ApiFixture.runOnLoop(() -> {

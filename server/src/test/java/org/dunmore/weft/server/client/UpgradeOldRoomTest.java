@@ -171,6 +171,25 @@ class UpgradeOldRoomTest extends UpgradeFixture {
     }
 
     @Test
+    void demotionCancelsABanAfterTheUpgraderHasLeftTheOldRoom() {
+        String newId = upgradeAndMove(roomId);
+        creator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        federation.awaitQuiescence();
+        federation.splitOff(east);
+        setLevel(admin, newId, moderator, 0);
+        moderator.changeMembership(newId, "ban", member.id).assertOk();
+        federation.awaitQuiescence();
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(Stream.of(roomId, newId)
+                        .map(id -> getState(admin, id, "m.room.member/" + member.id)
+                                .path("membership")
+                                .asString("")))
+                .containsOnly("join");
+    }
+
+    @Test
     void closingTheOldRoomKeepsTheLevelsOfAManualReplacement() {
         String newId = creator.createRoom("""
                 {'creation_content':{'predecessor':{'room_id':'%s'}},

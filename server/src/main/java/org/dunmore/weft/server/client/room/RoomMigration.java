@@ -231,11 +231,12 @@ final class RoomMigration {
         }
         boolean isDue = isFinished(SETTINGS_DUE_STEP + userId);
         if (isDue || hasRecordedMove(successor, userId)) {
-            services.settings().copyRoomSettings(userId, room.getId(), successorId, !isDue);
+            boolean isCopied = services.settings().copyRoomSettings(userId, room.getId(), successorId, !isDue);
             links.listReachableRooms(successor).stream()
                     .skip(1)
                     .filter(later -> RoomAccess.isJoined(later, userId))
-                    .forEach(later -> services.settings().copyRoomSettings(userId, successorId, later.getId(), !isDue));
+                    .forEach(later ->
+                            services.settings().copyRoomSettings(userId, successorId, later.getId(), !isCopied));
         }
         markFinished(userId);
     }

@@ -55,7 +55,8 @@ public final class RoomUpgrades {
     /** Copies a user's private settings for a room to its replacement. */
     @FunctionalInterface
     public interface SettingsCopier {
-        void copyRoomSettings(String userId, RoomId roomId, RoomId successorId, boolean mayBeCopied);
+        /** Returns false if it skips the copy as a repetition. */
+        boolean copyRoomSettings(String userId, RoomId roomId, RoomId successorId, boolean mayBeCopied);
     }
 
     /** What an upgrade reads and changes on this server. */
@@ -392,29 +393,41 @@ public final class RoomUpgrades {
     }
 
     /**
-     * Fails if {@code userId} could end the upgrade of {@code room}, and has lost that right in the last replacement. No copy can demote a
-     * creator or an equal of the upgrader in the old room. A user who outranks the upgrader there keeps the right.
+     * Fails if {@code userId} could end the upgrade of {@code room}, and lacks that right in the last replacement. No copy can demote a
+     * creator or an equal of the upgrader in the old room, so such a user controls its current levels, and only those before the tombstone
+     * count. A user who outranked the upgrader then keeps the right.
      */
     void requireRightInReplacement(Room room, String userId) {
         UpgradeLinks.Tombstone tombstone = links.findTombstone(room);
         Room lastRoom = links.findLastUpgrade(room);
-        PowerLevels levels = room.getCurrentState().getPowerLevels();
-        if (tombstone == null
-                || lastRoom.equals(room)
-                || !UpgradeLinks.mayUpgrade(room, userId)
-                || levels.getUserLevel(userId)
-                        > levels.getUserLevel(tombstone.event().getSender())) {
+        if (tombstone == null || lastRoom.equals(room) || !UpgradeLinks.mayUpgrade(room, userId)) {
+            return;
+        }
+        PowerLevels formerLevels =
+                room.getState(tombstone.event().getFrontierBefore()).getPowerLevels();
+        long formerLevel = formerLevels.getUserLevel(userId);
+        if (formerLevel > formerLevels.getUserLevel(tombstone.event().getSender())) {
             return;
         }
         RoomState state = lastRoom.getCurrentState();
+        long level = state.getPowerLevels().getUserLevel(userId);
+        long requiredLevel = Math.min(
+                RoomPlan.ADMINISTRATOR_LEVEL,
+                Math.max(formerLevel, formerLevels.getRequiredLevel(UpgradeLinks.TOMBSTONE_TYPE, true)));
         StateEvent member = state.get(EventTypes.MEMBER, userId);
         boolean isRemoved = member != null
                 && (member.getMembership() == Membership.BAN || new StateWrite(lastRoom, member).isKick());
-        if (isRemoved
-                || state.getPowerLevels().getUserLevel(userId)
-                        < Math.min(levels.getUserLevel(userId), RoomPlan.ADMINISTRATOR_LEVEL)) {
-            throw MatrixException.createForbiddenError("the user is removed or demoted in the replacement "
-                    + lastRoom.getId() + ", and cannot change the tombstone of " + room.getId());
+        if (isRemoved || level < requiredLevel) {
+            throw MatrixException.createForbiddenError(
+                    "the user is removed or has a level below " + requiredLevel + " in the replacement "
+                            + lastRoom.getId() + ", and cannot change the tombstone of " + room.getId());
+        }
+        // A server without a member receives no later ban or demotion. Neither can apply to a creator.
+        if (level != PowerLevels.INFINITE
+                && !lastRoom.getServers().isJoined(context.serverName())
+                && !lastRoom.getServers().getJoinedServers().isEmpty()) {
+            throw MatrixException.createForbiddenError("this server has no member in the replacement "
+                    + lastRoom.getId() + "; join it before changing the tombstone of " + room.getId());
         }
     }
 

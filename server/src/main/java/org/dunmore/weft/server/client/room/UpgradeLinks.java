@@ -110,14 +110,19 @@ final class UpgradeLinks {
         return findTombstone(room, room.getCurrentFrontier());
     }
 
+    /** A substitute counts if the state has no {@code m.room.tombstone}, or an ended one that precedes the substitute. */
     private @Nullable Tombstone findTombstone(Room room, int frontier) {
         StateEvent event = room.getStateGraph().getStateEvent(frontier, TOMBSTONE_TYPE, "");
-        return parseTombstone(
-                room,
-                event != null
-                        ? event
-                        : findEntitledSubstitute(
-                                room, room.getStateGraph().getStateEvent(frontier, SUBSTITUTE_TYPE, "")));
+        Tombstone tombstone = parseTombstone(room, event);
+        if (tombstone != null) {
+            return tombstone;
+        }
+        StateEvent substitute =
+                findEntitledSubstitute(room, room.getStateGraph().getStateEvent(frontier, SUBSTITUTE_TYPE, ""));
+        return substitute != null
+                        && (event == null || room.getStateGraph().includesEvent(substitute.getFrontierBefore(), event))
+                ? parseTombstone(room, substitute)
+                : null;
     }
 
     /** Returns the newest event in the lineage of {@code newest} whose sender could upgrade. Any moderator can send the type. */

@@ -191,18 +191,17 @@ public final class AccountData {
      * The tags of {@code successorId}, even if empty, record the copy in the server log.
      *
      * @param mayBeCopied whether a data loss can have removed the caller's record of an earlier copy
+     * @return false if {@code mayBeCopied} is true and the copy is recorded
      */
-    public void copyRoomSettings(String userId, RoomId roomId, RoomId successorId, boolean mayBeCopied) {
-        boolean hasRecord = entries.containsLocal(userId, successorId.toString(), TAG_TYPE);
-        if (mayBeCopied && hasRecord) {
-            return;
+    public boolean copyRoomSettings(String userId, RoomId roomId, RoomId successorId, boolean mayBeCopied) {
+        ObjectNode successorTags = entries.findLocal(userId, successorId.toString(), TAG_TYPE);
+        if (mayBeCopied && successorTags != null) {
+            return false;
         }
         ObjectNode tags = entries.findLocal(userId, roomId.toString(), TAG_TYPE);
         ObjectNode direct = entries.findLocal(userId, GLOBAL_SCOPE, DIRECT_TYPE);
-        boolean hasSettings = tags != null;
         ObjectNode ruleChanges = readPushRuleChanges(userId);
         if (PushRules.copyRoomRules(ruleChanges, roomId.toString(), successorId.toString())) {
-            hasSettings = true;
             storeWithinQuota(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE, ruleChanges);
         }
         if (direct != null) {
@@ -217,19 +216,22 @@ public final class AccountData {
                 }
             }
             if (!content.equals(direct.get("content"))) {
-                hasSettings = true;
                 storeWithinQuota(userId, GLOBAL_SCOPE, DIRECT_TYPE, content);
             }
         }
-        if (hasSettings && !hasRecord) {
+        // An earlier move of a chain can finish after the one that has recorded empty tags.
+        if (successorTags == null || (hasTags(tags) && !hasTags(successorTags))) {
             storeWithinQuota(
                     userId,
                     successorId.toString(),
                     TAG_TYPE,
-                    tags != null
-                            ? tags.withObjectProperty("content")
-                            : JsonFields.createObject().set("tags", JsonFields.createObject()));
+                    tags != null ? tags.withObjectProperty("content") : renderTags(null));
         }
+        return true;
+    }
+
+    private static boolean hasTags(@Nullable ObjectNode entry) {
+        return !renderTags(entry).path("tags").isEmpty();
     }
 
     @Nullable
