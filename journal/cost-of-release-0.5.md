@@ -2,17 +2,22 @@
 
 Each file in [`bugs/`](bugs) has its fix's cost in formats and availability. This entry has the heal times, from alternating runs on an otherwise idle machine of 32 cores.
 
-`heal-pair` ran with `--concurrent-fills --fill-rate 10000`, and both with `--no-checker`. Each commit has its own default room version.
+All ran with `--no-checker`: `heal-pair` with `--concurrent-fills --fill-rate 10000`, `moderated-stages` with `--max-wait 5`, and `remote-site` with `--concurrent-fills --fill-rate 5000 --max-wait 8`.
+Each commit has its own default room version. `core` and `federation` have not changed since a96c7639.
 
-| Seconds | f9e41ccd | c86f22d7 |
+| Seconds | f9e41ccd | a96c7639 |
 |---|---|---|
-| `heal-pair`, servers | 0.92, 0.63, 0.78 | 0.92, 0.82, 0.87 |
-| `heal-pair`, clients | 2.02, 1.83, 1.95 | 2.54, 2.64, 2.53 |
-| `moderated-stages`, first stage, servers | 2.69, 2.48, 2.38 | 2.49, 2.79, 2.46 |
-| The same, clients | 3.83, 3.63, 3.40 | 3.76, 4.12, 3.82 |
-| Second stage, servers | 1.66, 1.93, 1.90 | 1.94, 2.01, 1.98 |
-| The same, clients | 2.60, 3.01, 3.09 | 3.37, 3.66, 3.72 |
+| `heal-pair`, servers | 0.90, 0.67, 0.75 | 0.87, 0.73, 1.05 |
+| The same, clients | 1.97, 1.66, 1.98 | 2.55, 2.56, 2.61 |
+| `moderated-stages`, first stage, servers | 2.47, 3.01, 2.49 | 2.76, 2.61, 2.26 |
+| The same, clients | 3.61, 4.38, 3.60 | 4.23, 4.05, 3.50 |
+| Second stage, servers | 1.56, 1.69, 1.79 | 2.08, 1.97, 1.73 |
+| The same, clients | 2.54, 3.13, 2.72 | 3.82, 3.11, 3.07 |
+| CPU time of the run | 437, 471, 462 | 485, 487, 473 |
+| `remote-site`, servers | 52.4, 43.1, 43.6 | 48.6, 51.6, 45.0 |
+| CPU time of the run | 1,681, 1,539, 1,628 | 1,659, 1,734, 1,569 |
 
-The servers heal up to 0.1 s later at the median, clients catch up 0.2 to 0.6 s later, and the runs take 6% more CPU time. The cause is not traced. Unread counts now read every text, for mentions by name, which is a candidate.
+Every range of the servers' times overlaps the old one, although each median is higher. The clients of `heal-pair` catch up 0.6 s later, and `moderated-stages` takes 5% more CPU time.
+Peak memory rose by 9 MiB there, and by 5 MiB in `remote-site`. The causes are not traced. Unread counts now read every text, for mentions by name, which is a candidate.
 
-Earlier commits gave 0.84, 0.76 and 0.84 s for `heal-pair` (383ead46, against 0.70 and 0.73), and 2.26 and 2.62 s for the first stage (92f58309, against 2.75, 2.57 and 2.46). A time limit cut off one run of each comparison.
+Earlier commits gave 0.92, 0.82 and 0.87 s for `heal-pair` (c86f22d7, against 0.92, 0.63 and 0.78), with the same delay of the clients, and 0.84, 0.76 and 0.84 s (383ead46, against 0.70 and 0.73).
