@@ -196,6 +196,23 @@ class UpgradeLinkTest extends UpgradeFixture {
     }
 
     @Test
+    void redactionOfTheTombstoneActivatesNoEarlierSubstitute() {
+        String oldId = createRoom(DEFAULT_VERSION, 150);
+        upgradeAndMove(oldId);
+        creator.post("/rooms/" + oldId + "/leave", "{}").assertOk();
+        federation.awaitQuiescence();
+        String otherId = admin.createRoom(
+                "{'preset':'public_chat','creation_content':{'predecessor':{'room_id':'%s'}}}".formatted(oldId));
+        putState(admin, oldId, "org.dunmore.weft.tombstone", "{'replacement_room':'%s'}".formatted(otherId));
+        federation.awaitQuiescence();
+
+        redactState(admin, oldId, TOMBSTONE);
+        federation.awaitQuiescence();
+
+        assertThat(listJoinedRooms(member)).doesNotContain(otherId);
+    }
+
+    @Test
     void banThatADemotionCancelsLeavesTheUserInBothRooms() {
         String newId = upgradeAndMove(roomId);
         // The upgrader's server must not repeat the ban, because the demotion would not cancel that copy.

@@ -110,7 +110,7 @@ final class UpgradeLinks {
         return findTombstone(room, room.getCurrentFrontier());
     }
 
-    /** A substitute counts if the state has no {@code m.room.tombstone}, or an ended one that precedes the substitute. */
+    /** A substitute counts if the state has no {@code m.room.tombstone}, or one whose end precedes the substitute. */
     private @Nullable Tombstone findTombstone(Room room, int frontier) {
         StateEvent event = room.getStateGraph().getStateEvent(frontier, TOMBSTONE_TYPE, "");
         Tombstone tombstone = parseTombstone(room, event);
@@ -119,10 +119,16 @@ final class UpgradeLinks {
         }
         StateEvent substitute =
                 findEntitledSubstitute(room, room.getStateGraph().getStateEvent(frontier, SUBSTITUTE_TYPE, ""));
-        return substitute != null
-                        && (event == null || room.getStateGraph().includesEvent(substitute.getFrontierBefore(), event))
+        return substitute != null && (event == null || followsEnd(room, substitute, event))
                 ? parseTombstone(room, substitute)
                 : null;
+    }
+
+    /** A tombstone that names a room ends with its redaction. One that names none is itself the end. */
+    private boolean followsEnd(Room room, StateEvent substitute, StateEvent tombstone) {
+        StoredEvent redaction = readSuccessorId(room, tombstone) == null ? null : findRedaction(room, tombstone.getPosition());
+        return room.getStateGraph().includesEvent(substitute.getFrontierBefore(), tombstone)
+                && (redaction == null || views.apply(room).isInPast(redaction, substitute.getPosition()));
     }
 
     /** Returns the newest event in the lineage of {@code newest} whose sender could upgrade. Any moderator can send the type. */
