@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The user of server 1 edits a message, which the creator then redacts. */
 class EditErasureTest {
@@ -56,6 +58,30 @@ class EditErasureTest {
                 .getRooms()
                 .addTypeListener("m.room.message", (_, edit) -> simulation.checker.erasures.exemptEvent(edit.getId()));
         EventId editId = sendRelation(fixture.getUser(1), "m.replace", originalId);
+        simulation.runFor(1_800_000);
+
+        assertThat(fixture.isErased(1, editId)).as("the edit is erased").isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no job looks for the edits of messages that an earlier release erased",
+            withExceptions = AssertionError.class)
+    void editOfAMessageThatAnEarlierReleaseErasedIsErased() {
+        SimulatedServer origin = fixture.getServer(1);
+        EventId originalId = fixture.sendMessage(1);
+        EventId editId = sendRelation(fixture.getUser(1), "m.replace", originalId);
+        simulation.checker.erasures.exemptEvent(editId);
+        // An earlier release wrote no row of this table.
+        origin.getNode()
+                .getRooms()
+                .addErasureListener((room, position, _) ->
+                        origin.getProcess().disk.delete(Table.UNERASED_EDITS.createKey(room.getNumber(), position)));
+        fixture.redactEvent(1, originalId);
+        simulation.runFor(60_000);
+        assertThat(fixture.isErased(1, originalId)).as("the original is erased").isTrue();
+
+        fixture.restartServer(1, _ -> {});
         simulation.runFor(1_800_000);
 
         assertThat(fixture.isErased(1, editId)).as("the edit is erased").isTrue();

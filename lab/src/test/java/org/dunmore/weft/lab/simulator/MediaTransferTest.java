@@ -255,6 +255,28 @@ class MediaTransferTest {
         assertThat(fixture.hasEvent(1, liftId)).isFalse();
     }
 
+    /** Server 1 uploads and leaves. Server 0, which has the only moderator, stops after the lift. */
+    @Test
+    @ExpectedToFail(
+            value = "a server that has left supplies a sealed file only to a moderator's server",
+            withExceptions = AssertionError.class)
+    void serverThatHasLeftSuppliesAnUnsealedFileWhileTheModeratorIsDown() {
+        createSites(2, 10_000_000);
+        startServers(3);
+        setSeal(1, true);
+        fixture.awaitConvergence(0, 1, 2);
+        MediaId id = files.get(west.get(1)).addUpload(fixture.getUser(1).id(), 2000);
+        citeFile(fixture.getUser(1), fixture.roomId(), id);
+        fixture.awaitEvent(0, fixture.setMembership(1, 1, "leave"));
+        simulation.runFor(30_000);
+        fixture.awaitEvent(2, setSeal(1, false));
+        west.getFirst().kill();
+
+        requestFile(east.getFirst(), id);
+
+        awaitFile(List.of(east.getFirst()), id, 120_000);
+    }
+
     @Test
     void serverThatHasLeftSuppliesAFileWhoseRedactionIsCanceledLater() {
         createSites(2, 10_000_000);

@@ -3,6 +3,7 @@ package org.dunmore.weft.lab.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
@@ -127,6 +128,36 @@ class ReissuedEventRecoveryTest {
         simulation.runFor(120_000);
 
         assertThat(listShownIds(0)).isEmpty();
+    }
+
+    /** Server 1 loses its disk first, so it holds only the copy. */
+    @Test
+    @ExpectedToFail(
+            value = "a peer fetches the original before the row of its copy returns",
+            withExceptions = AssertionError.class)
+    void restoreOntoANewDiskSendsNoOriginalOfARedactedCopy() {
+        fixture.getServer(1).wipeDisk();
+        fixture.getServer(1).start();
+        simulation.runFor(120_000);
+        assertThat(fixture.hasEvent(1, originalId)).isFalse();
+        fixture.redactEvent(0, listShownIds(1).getFirst());
+        simulation.runFor(60_000);
+        assertThat(listShownIds(1)).isEmpty();
+        List<String> receivedContents = new ArrayList<>();
+        fixture.getServer(1)
+                .getNode()
+                .getRooms()
+                .addTypeListener(
+                        TYPE,
+                        (_, event) ->
+                                receivedContents.add(new String(event.getBody().content(), UTF_8)));
+
+        fixture.restartServer(0, stopped -> stopped.restoreBackup(intactBackup));
+        simulation.runFor(120_000);
+
+        assertThat(receivedContents)
+                .as("the contents that server 1 received")
+                .noneMatch(content -> content.contains("text"));
     }
 
     private void acceptLoss() {

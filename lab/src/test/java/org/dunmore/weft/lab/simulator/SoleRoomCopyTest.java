@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The events that no other server holds are in the server log. */
 class SoleRoomCopyTest {
@@ -58,6 +60,36 @@ class SoleRoomCopyTest {
                 600_000,
                 () -> "the room is still recovering");
         assertThat(fixture.hasEvent(0, messageId)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the memory records that a room was created after the data loss",
+            withExceptions = AssertionError.class)
+    void roomThatIsCreatedAfterAWipeIsNotRecoveringAfterARestart() {
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        simulation.runFor(30_000);
+        owner.awaitReplication(60_000);
+        fixture.getServer(2).kill();
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        simulation.runFor(120_000);
+        RoomId roomId = simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
+        // The client API records the create event in this way.
+        server.getProcess().runTask(() -> {
+            Room room = requireNonNull(server.getNode().getRooms().findRoom(roomId));
+            server.getNode().getRecovery().recordAuthoredEvent(room, room.getEvent(0));
+        });
+        simulation.runFor(30_000);
+        assertThat(server.getNode().getRecovery().isRecovering(roomId))
+                .as("isRecovering before the restart")
+                .isFalse();
+
+        fixture.restartServer(0, _ -> {});
+        simulation.runFor(120_000);
+
+        assertThat(server.getNode().getRecovery().isRecovering(roomId))
+                .as("isRecovering after the restart")
+                .isFalse();
     }
 
     @Test

@@ -1,13 +1,16 @@
 package org.dunmore.weft.server.client;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -150,6 +153,31 @@ class UpgradeOldRoomTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(readMembership(newId, guest)).isEqualTo("join");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the erasure removes the mark of the repeated ban", withExceptions = AssertionError.class)
+    void unbanReachesTheOldRoomAfterTheErasureOfTheRepeatedBan() {
+        String newId = upgradeAndMove(roomId);
+        moderator.changeMembership(newId, "ban", member.id).assertOk();
+        awaitMembership(roomId, member, "ban");
+        redactState(moderator, roomId, "m.room.member/" + member.id);
+        federation.awaitQuiescence();
+        for (ApiFixture server : List.of(west, east, north)) {
+            Room room = server.getRoom(roomId);
+            ApiFixture.runOnLoop(() -> room.eraseContent(
+                    requireNonNull(room.getCurrentState().get(EventTypes.MEMBER, member.id))
+                            .getPosition(),
+                    null));
+        }
+
+        moderator.changeMembership(newId, "unban", member.id).assertOk();
+        awaitMembership(newId, member, "leave");
+        federation.awaitQuiescence();
+
+        assertThat(readMembership(roomId, member))
+                .as("the membership in the old room")
+                .isEqualTo("leave");
     }
 
     @Test

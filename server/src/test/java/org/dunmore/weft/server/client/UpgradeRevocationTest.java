@@ -5,7 +5,16 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.ApiFixture.User;
@@ -280,6 +289,58 @@ class UpgradeRevocationTest extends UpgradeFixture {
 
         awaitMembership(newId, guest, "leave");
         awaitLevel(newId, member, "");
+    }
+
+    /** The bytes that the event loop allocates while a timer is due measure the work for which another user's send waits. */
+    @Test
+    @ExpectedToFail(
+            value = "one task checks a write through all rooms of a chain",
+            withExceptions = AssertionError.class)
+    void levelEditsInAChainOfUpgradesDelayNoOtherTask() {
+        List<String> chainIds = new ArrayList<>();
+        while (chainIds.size() < 8) {
+            String predecessor =
+                    chainIds.isEmpty() ? "" : "'predecessor':{'room_id':'%s'}".formatted(chainIds.getLast());
+            String id = creator.createRoom("""
+                    {'preset':'public_chat','creation_content':{%s},'power_level_content_override':{
+                    'users':{'%s':100},'events':{'m.room.power_levels':50}}}""".formatted(predecessor, member.id));
+            chainIds.add(id);
+            member.joinRoom(id).assertOk();
+            for (int level = 99; level > 75; level--) {
+                setLevel(member, id, member, level);
+            }
+        }
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        Queue<Long> samples = new ConcurrentLinkedQueue<>();
+        Future<?> sampler = west.context
+                .eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> samples.add(threads.getCurrentThreadAllocatedBytes()), 0, 1, TimeUnit.MILLISECONDS);
+        try {
+            // In this order, the last tombstone joins two chains of equal length.
+            for (int index : IntStream.range(1, chainIds.size())
+                    .boxed()
+                    .sorted(Comparator.comparing(Integer::lowestOneBit))
+                    .toList()) {
+                putState(
+                        creator,
+                        chainIds.get(index - 1),
+                        TOMBSTONE,
+                        "{'replacement_room':'%s'}".formatted(chainIds.get(index)));
+            }
+            federation.awaitQuiescence();
+        } finally {
+            sampler.cancel(false);
+        }
+
+        List<Long> totalBytes = List.copyOf(samples);
+        long maxBytes = IntStream.range(1, totalBytes.size())
+                .mapToLong(index -> totalBytes.get(index) - totalBytes.get(index - 1))
+                .max()
+                .orElseThrow();
+        assertThat(maxBytes)
+                .as("the bytes allocated between two runs of the timer")
+                .isLessThan(5_000_000);
     }
 
     @Test
