@@ -59,6 +59,31 @@ class UpgradeLinkTest extends UpgradeFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "the redaction of a tombstone activates a substitute that had no effect",
+            withExceptions = AssertionError.class)
+    void redactedTombstoneMovesNobodyToTheRoomOfABannedUsersSubstitute() {
+        User banned = west.registerUser("banned");
+        String oldId =
+                federation.createRoom(creator, """
+                {'room_version':'org.dunmore.weft.2','power_level_content_override':{
+                'users':{'%s':100,'%s':100}}}""".formatted(admin.id, banned.id), member, moderator, admin, banned);
+        String newId = upgradeAndMove(oldId);
+        awaitMembership(newId, banned, "join");
+        creator.post("/rooms/" + oldId + "/leave", "{}").assertOk();
+        String foreignId = banned.createRoom("{'creation_content':{'predecessor':{'room_id':'%s'}}}".formatted(oldId));
+        putState(banned, oldId, "org.dunmore.weft.tombstone", "{'replacement_room':'%s'}".formatted(foreignId));
+        creator.changeMembership(newId, "ban", banned.id).assertOk();
+        federation.awaitQuiescence();
+        assertThat(listJoinedRooms(member)).as("the rooms before the redaction").doesNotContain(foreignId);
+
+        redactState(admin, oldId, TOMBSTONE);
+        federation.awaitQuiescence();
+
+        assertThat(listJoinedRooms(member)).as("the rooms after the redaction").doesNotContain(foreignId);
+    }
+
+    @Test
     void moderatorWhoOverwritesTheSubstituteEndsNoUpgrade() {
         String oldId = createRoom(DEFAULT_VERSION, 150);
         creator.post("/rooms/" + oldId + "/leave", "{}").assertOk();

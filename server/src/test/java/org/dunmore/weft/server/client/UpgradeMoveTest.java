@@ -7,11 +7,13 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.event.Decline;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
@@ -112,6 +114,60 @@ class UpgradeMoveTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(RandomUpgradesTest.listJoinedRooms(member)).doesNotContain(leftId, otherId);
+    }
+
+    /** The room IDs decide which replacement remains, so a user on each side removes the settings from the local one. */
+    @Test
+    @ExpectedToFail(
+            value = "the merge of two upgrades copies the old room's settings again",
+            withExceptions = AssertionError.class)
+    void settingsThatAreRemovedFromAReplacementStayRemovedAfterAConcurrentUpgrade() {
+        String oldId = createRoom(DEFAULT_VERSION, 100);
+        ApiFixture.User colleague = north.registerUser("colleague");
+        admin.changeMembership(oldId, "invite", colleague.id).assertOk();
+        colleague.joinRoom(oldId).assertOk();
+        String tagsPath = "/user/%s/rooms/%s/tags";
+        String rulePath = "/pushrules/global/room/";
+        for (ApiFixture.User user : List.of(member, colleague)) {
+            user.put(tagsPath.formatted(user.id, oldId) + "/m.lowpriority", "{}")
+                    .assertOk();
+            user.put(rulePath + oldId, "{'actions':[]}").assertOk();
+        }
+        federation.splitOff(north);
+        String westId = upgradeRoom(creator, oldId);
+        String northId = upgradeRoom(admin, oldId);
+        federation.awaitQuiescence();
+        Map.of(member, westId, colleague, northId).forEach((user, localId) -> {
+            user.delete(tagsPath.formatted(user.id, localId) + "/m.lowpriority", "")
+                    .assertOk();
+            user.delete(rulePath + localId, "").assertOk();
+        });
+
+        boolean isWestClosed = RoomId.parse(westId)
+                        .createEventId()
+                        .compareTo(RoomId.parse(northId).createEventId())
+                > 0;
+        ApiFixture.User user = isWestClosed ? colleague : member;
+        String remainingId = isWestClosed ? northId : westId;
+
+        // The other replacement is closed before the user is moved to it.
+        for (String id : List.of(remainingId, oldId)) {
+            (isWestClosed ? west : north).pullFrom(isWestClosed ? north : west, id);
+        }
+        federation.awaitAssertions(() -> (isWestClosed ? creator : admin)
+                .get("/rooms/" + (isWestClosed ? westId : northId) + "/state/m.room.tombstone")
+                .assertOk());
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(List.of(
+                        user.get(tagsPath.formatted(user.id, remainingId))
+                                .assertOk()
+                                .at("/tags")
+                                .size(),
+                        user.get(rulePath + remainingId).status()))
+                .as("the number of tags and the status of the push rule in the remaining room")
+                .containsExactly(0, 404);
     }
 
     @Test
