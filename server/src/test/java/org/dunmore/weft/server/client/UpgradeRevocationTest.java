@@ -372,6 +372,34 @@ class UpgradeRevocationTest extends UpgradeFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "the changes between two tombstones for one replacement are not copied",
+            withExceptions = AssertionError.class)
+    void repeatedTombstoneCopiesTheMembersAndStateThatFollowedTheWithdrawal() {
+        String oldId = federation.createRoom(creator, "{}", member);
+        String newId = upgradeRoom(creator, oldId);
+        awaitMembership(newId, member, "join");
+        federation.awaitQuiescence();
+        putState(creator, oldId, TOMBSTONE, "{}");
+        setThreshold(creator, oldId, "events_default", 0);
+        User newcomer = west.registerUser("newcomer");
+        creator.changeMembership(oldId, "invite", newcomer.id).assertOk();
+        newcomer.joinRoom(oldId).assertOk();
+        creator.changeMembership(oldId, "kick", member.id).assertOk();
+        putState(creator, oldId, "m.room.encryption", "{'algorithm':'m.megolm.v1.aes-sha2'}");
+
+        putState(creator, oldId, TOMBSTONE, "{'replacement_room':'%s'}".formatted(newId));
+        federation.awaitQuiescence();
+
+        assertThat(List.of(
+                        readMembership(newId, newcomer),
+                        readMembership(newId, member),
+                        readValue(newId, "m.room.encryption", "/algorithm")))
+                .as("the newcomer, the kicked user and the encryption in the replacement")
+                .containsExactly("join", "leave", "m.megolm.v1.aes-sha2");
+    }
+
+    @Test
     void repeatedTombstoneRemovesNobodyFromAPublicReplacement() {
         putState(creator, roomId, JOIN_RULES, "{'join_rule':'public'}");
         String newId = upgradeAndMove(roomId);
