@@ -4,5 +4,5 @@
 - **How it showed.** An administrator sent an `org.dunmore.weft.tombstone` while an upgrade was in force, and was then banned in the replacement. The redaction of the real tombstone moved all members to that user's room.
 - **Cause.** A substitute had to follow the ended tombstone's event, not its end.
 - **Fix.** After a redaction, the substitute must follow that redaction.
-- **Test.** `UpgradeLinkTest.redactionOfTheTombstoneActivatesNoEarlierSubstitute`.
+- **Test.** `UpgradeLinkTest.redactedTombstoneMovesNobodyToTheRoomOfABannedUsersSubstitute`.
 - **Cost.** None.

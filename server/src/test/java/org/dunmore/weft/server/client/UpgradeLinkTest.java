@@ -59,9 +59,6 @@ class UpgradeLinkTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the redaction of a tombstone activates a substitute that had no effect",
-            withExceptions = AssertionError.class)
     void redactedTombstoneMovesNobodyToTheRoomOfABannedUsersSubstitute() {
         User banned = west.registerUser("banned");
         String oldId =
@@ -218,23 +215,6 @@ class UpgradeLinkTest extends UpgradeFixture {
         assertThat(listJoinedRooms(member)).contains(newId);
         assertThat(member.get("/rooms/" + newId + "/state/" + TOPIC).getString("topic"))
                 .isEqualTo("original");
-    }
-
-    @Test
-    void redactionOfTheTombstoneActivatesNoEarlierSubstitute() {
-        String oldId = createRoom(DEFAULT_VERSION, 150);
-        upgradeAndMove(oldId);
-        creator.post("/rooms/" + oldId + "/leave", "{}").assertOk();
-        federation.awaitQuiescence();
-        String otherId = admin.createRoom(
-                "{'preset':'public_chat','creation_content':{'predecessor':{'room_id':'%s'}}}".formatted(oldId));
-        putState(admin, oldId, "org.dunmore.weft.tombstone", "{'replacement_room':'%s'}".formatted(otherId));
-        federation.awaitQuiescence();
-
-        redactState(admin, oldId, TOMBSTONE);
-        federation.awaitQuiescence();
-
-        assertThat(listJoinedRooms(member)).doesNotContain(otherId);
     }
 
     @Test
