@@ -320,7 +320,7 @@ class UpgradeRevocationTest extends UpgradeFixture {
             // In this order, the last tombstone joins two chains of equal length.
             for (int index : IntStream.range(1, chainIds.size())
                     .boxed()
-                    .sorted(Comparator.comparing(Integer::lowestOneBit))
+                    .sorted(Comparator.comparingInt(Integer::lowestOneBit))
                     .toList()) {
                 putState(
                         creator,
