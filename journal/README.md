@@ -157,6 +157,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [measurements-0.2](measurements-0.2.md): The figures from 0.1.0 to the start of 0.4.0. **Superseded** by [performance](../docs/performance.md).
 - [measurements](measurements.md): The figures up to release 0.1.0. **Superseded** by [performance](../docs/performance.md).
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes of 0.3.0 cost together.
+- [where-a-heal-takes-time](where-a-heal-takes-time.md): The phases and waits of a heal of 150 servers on one machine, beside its limit.
 - [cost-of-release-0.5](cost-of-release-0.5.md): The heal times after the fixes of 0.5.0.
 - [reproduction-scripts](reproduction-scripts.md): The reported bugs' scripts, and the tests that replace outdated ones.
 - [failed-seeds](failed-seeds.md): Simulator seeds that failed, and their causes.

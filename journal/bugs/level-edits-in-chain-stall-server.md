@@ -5,4 +5,4 @@
 - **Cause.** One task checks a write's right through all rooms of the chain, and each key and job starts without cached verdicts.
 - **Attempt.** The order of the rooms and the acceptance of a write are computed once, and a scan shares its verdicts. In single runs, the longest send took 2.3 s and 1.4 s after a restart, against 7.3 s and 6.2 s before the first two of these, on a busier machine. The script permits 2 s.
 - **What is left.** A check must yield between the rooms of a chain, or keep its verdicts across keys.
-- **Test.** None. It needs a count of steps in place of a time.
+- **Test.** `UpgradeRevocationTest.levelEditsInAChainOfUpgradesDelayNoOtherTask`, expected to fail.

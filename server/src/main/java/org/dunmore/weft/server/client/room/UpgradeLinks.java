@@ -126,7 +126,8 @@ final class UpgradeLinks {
 
     /** A tombstone that names a room ends with its redaction. One that names none is itself the end. */
     private boolean followsEnd(Room room, StateEvent substitute, StateEvent tombstone) {
-        StoredEvent redaction = readSuccessorId(room, tombstone) == null ? null : findRedaction(room, tombstone.getPosition());
+        StoredEvent redaction =
+                readSuccessorId(room, tombstone) == null ? null : findRedaction(room, tombstone.getPosition());
         return room.getStateGraph().includesEvent(substitute.getFrontierBefore(), tombstone)
                 && (redaction == null || views.apply(room).isInPast(redaction, substitute.getPosition()));
     }
