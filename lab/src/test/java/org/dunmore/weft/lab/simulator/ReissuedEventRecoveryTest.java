@@ -130,7 +130,7 @@ class ReissuedEventRecoveryTest {
         assertThat(listShownIds(0)).isEmpty();
     }
 
-    /** Server 1 loses its disk first, so it holds only the copy. */
+    /** Server 1 loses its disk first, so it holds only the copy. Server 2 answers late. */
     @Test
     @ExpectedToFail(
             value = "a peer fetches the original before the row of its copy returns",
@@ -152,7 +152,10 @@ class ReissuedEventRecoveryTest {
                         (_, event) ->
                                 receivedContents.add(new String(event.getBody().content(), UTF_8)));
 
+        fixture.getServer(2).kill();
         fixture.restartServer(0, stopped -> stopped.restoreBackup(intactBackup));
+        simulation.runFor(30_000);
+        fixture.getServer(2).start();
         simulation.runFor(120_000);
 
         assertThat(receivedContents)
