@@ -104,12 +104,12 @@ class Cluster:
     def read_log(self, index: int) -> str:
         return (self.directory / f"servers/{index}/server.log").read_text(errors="replace")
 
-    def create_backup(self, index: int) -> Path:
-        """Runs `weft backup` on the running server at index."""
+    def create_backup(self, index: int, may_lack_uploads: bool) -> Path:
+        """Runs `weft backup` on the running server at index. Exit status 3 is accepted only if may_lack_uploads."""
         path = self.directory / f"backup-{index}-{time.monotonic_ns()}"
         arguments = ("backup", "--config", self.get_config_path(index), str(path))
-        # Exit status 3 is a backup without some uploads, as while they return after a wipe.
-        run_weft(*arguments, launcher=self.get_server_launcher(index), accepted_statuses=(0, 3))
+        accepted_statuses = (0, 3) if may_lack_uploads else (0,)
+        run_weft(*arguments, launcher=self.get_server_launcher(index), accepted_statuses=accepted_statuses)
         return path
 
     def copy_disk(self, index: int) -> Path:

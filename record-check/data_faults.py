@@ -16,8 +16,11 @@ from sends import repeat_send
 
 
 def create_snapshot(recorder: Recorder, index: int) -> None:
+    has_rollback = any("kill_time" in fault and fault["servers"] == [index] for fault in recorder.record["faults"])
     snapshot = (
-        recorder.cluster.create_backup(index) if recorder.random.random() < 0.5 else recorder.cluster.copy_disk(index)
+        recorder.cluster.create_backup(index, may_lack_uploads=has_rollback)
+        if recorder.random.random() < 0.5
+        else recorder.cluster.copy_disk(index)
     )
     recorder.log_progress(f"snapshot {snapshot.name}")
     recorder.snapshots[index].append(snapshot)

@@ -171,11 +171,16 @@ def check_unread(checker: Checker, user_id: str, user: Json, room_id: str, histo
         and events[event_id].content.get("membership") == "invite"
     ]
 
+    send_times = {send["event_id"]: send["start_time"] for send in checker.record["sends"]}
+    returned_positions = {
+        position for position in own_shown if checker.has_rollback(user["server"], send_times.get(log[position], 0))
+    }
+
     def is_read_by_own_message(event_id: str) -> bool:
-        """After a data loss, the log can have events before an own message that its server did not hold at the send."""
+        """A rollback after an own message can put events before it that its server did not hold at the send."""
         return "m.relates_to" not in events[event_id].content and any(
             positions[event_id] <= position
-            and (not checker.rollbacks[user["server"]] or model.graph.is_in_past(event_id, log[position]))
+            and (position not in returned_positions or model.graph.is_in_past(event_id, log[position]))
             for position in reversed(own_shown)
         )
 

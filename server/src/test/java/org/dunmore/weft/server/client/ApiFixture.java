@@ -188,6 +188,11 @@ final class ApiFixture implements TimeSource, CommitGate {
         restartServer(ServerConfig.Registration.OPEN, false);
     }
 
+    /** Restarts the server, and runs at once the tasks that it schedules with a delay of at least a minute. */
+    void restartAndRunLongTimers() {
+        EVENT_LOOP.recordLongTimers(this::restartServer).forEach(ApiFixture::runOnLoop);
+    }
+
     User getAnonymousUser() {
         return new User(null, null);
     }

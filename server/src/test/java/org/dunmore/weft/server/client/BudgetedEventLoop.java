@@ -2,6 +2,10 @@ package org.dunmore.weft.server.client;
 
 import io.netty.channel.DefaultEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -14,6 +18,7 @@ final class BudgetedEventLoop extends DefaultEventLoop {
 
     private final AtomicReference<@Nullable AssertionError> violation = new AtomicReference<>();
     private long remainingRowCount;
+    private volatile @Nullable List<Runnable> recordedTimers;
 
     BudgetedEventLoop() {
         super(new DefaultThreadFactory("api-fixture", true));
@@ -23,6 +28,27 @@ final class BudgetedEventLoop extends DefaultEventLoop {
     protected Runnable takeTask() {
         resetBudget();
         return super.takeTask();
+    }
+
+    @Override
+    public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+        List<Runnable> timers = recordedTimers;
+        if (timers != null && unit.toMinutes(delay) > 0) {
+            timers.add(task);
+        }
+        return super.schedule(task, delay, unit);
+    }
+
+    /** Returns the tasks that are scheduled with a delay of at least a minute while {@code action} runs. */
+    List<Runnable> recordLongTimers(Runnable action) {
+        List<Runnable> timers = new CopyOnWriteArrayList<>();
+        recordedTimers = timers;
+        try {
+            action.run();
+        } finally {
+            recordedTimers = null;
+        }
+        return timers;
     }
 
     void resetBudget() {
