@@ -6,4 +6,3 @@
 - **Fix.** The page repeats a query for the omitted users until a response has none of them, and then again for the next message. It divides a claim of over 4,096 devices. For other clients, one server's users can now fill what the others leave of the 4 MiB.
 - **Test.** `encryption-keys.test.js`: "a member whom a key query omits…"; `RemoteKeysTest.largeRecordsOfOneServerDisplaceNoOthers`.
 - **Cost.** One more request if a user is omitted.
-- **Still open.** matrix-js-sdk gets 413 for a claim of over 4,096 devices (`RemoteKeysTest.claimForARoomWithManyDevicesIsAnswered`). A partial answer would make it omit devices silently, and a whole one for 25,000 devices could take 19 MB.

@@ -270,9 +270,15 @@ class RemoteKeysTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a claim is limited to 4,096 devices", withExceptions = AssertionError.class)
     void claimForARoomWithManyDevicesIsAnswered() {
-        claimKeysOfBo(4200).assertOk();
+        amal.queryKeys(bo.user.id);
+
+        assertThat(claimKeysOfBo(25_000)
+                        .assertOk()
+                        .at("/one_time_keys/" + bo.user.id)
+                        .propertyNames())
+                .containsExactly(bo.id);
+        claimKeysOfBo(25_001).assertError(413, "M_TOO_LARGE");
     }
 
     /** Claims keys for Bo's device, and for devices that do not exist. */

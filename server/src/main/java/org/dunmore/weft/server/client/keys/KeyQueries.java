@@ -30,7 +30,9 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class KeyQueries {
     private static final int MAX_USERS_PER_REQUEST = 10_000;
-    private static final int MAX_CLAIMS_PER_REQUEST = 4096;
+
+    /** 250 members with 100 devices each. matrix-js-sdk claims the keys of a whole room in one request. */
+    private static final int MAX_CLAIMS_PER_REQUEST = 25_000;
 
     /** The records that one response reads. Further users are omitted, so clients query them again. */
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
