@@ -6,4 +6,4 @@
 - **Fix.** Only the old room's levels before the tombstone count. A server that has left the new room refuses all but its creators.
 - **Test.** `UpgradeLinkTest.changedLevelsOfTheOldRoomGiveNoRightToEndTheUpgrade`, `bannedCreatorGivesNoMemberTheRightToEndTheUpgrade` and `serverThatHasLeftTheReplacementEndsNoUpgrade`.
 - **Cost.** An administrator whose server has left the new room must rejoin it to withdraw the upgrade.
-- **Open.** A server that never received the new room makes no check, because a tombstone that names no existing room must remain removable: `bannedUserWhoseServerLacksTheReplacementEndsNoUpgrade`.
+- **Later.** A server that never received the new room [refuses too](server-without-replacement-ends-upgrade.md).

@@ -358,6 +358,11 @@ public final class Node implements Protocol, RoomGateway {
         return isKeyCurrent(context.identity().certificate());
     }
 
+    @Override
+    public boolean isServerRevoked(String serverName) {
+        return new RecoveryNetwork(scheduler, peers, replicator).isRevoked(serverName);
+    }
+
     public boolean isKeyCurrent(ServerCertificate certificate) {
         return peers.getDirectory().isCurrent(certificate);
     }

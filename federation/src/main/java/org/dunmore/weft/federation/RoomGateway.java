@@ -86,6 +86,9 @@ public interface RoomGateway {
     /** Returns every other server that this one knows of. */
     List<PeerStatus> getPeerStatuses();
 
+    /** Returns whether the newest known key of {@code serverName} is revoked. */
+    boolean isServerRevoked(String serverName);
+
     /** Returns the servers to which a chain of links leads, according to their status reports. */
     Set<String> listReportedContacts();
 

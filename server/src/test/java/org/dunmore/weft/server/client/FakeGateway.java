@@ -71,6 +71,7 @@ final class FakeGateway implements RoomGateway {
     CatchUpState catchUpState = CatchUpState.NONE;
     List<PeerStatus> peerStatuses = List.of();
     Set<String> reportedContacts = Set.of();
+    Set<String> revokedServerNames = Set.of();
     List<String> lastCandidateServers = List.of();
     BiFunction<String, byte[], byte[]> queryHandler;
     private final Map<String, ReadReceipt> receiptsBySubject = new HashMap<>();
@@ -100,6 +101,11 @@ final class FakeGateway implements RoomGateway {
     @Override
     public List<PeerStatus> getPeerStatuses() {
         return peerStatuses;
+    }
+
+    @Override
+    public boolean isServerRevoked(String serverName) {
+        return revokedServerNames.contains(serverName);
     }
 
     @Override

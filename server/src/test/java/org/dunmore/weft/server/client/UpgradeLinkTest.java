@@ -8,6 +8,7 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import java.util.List;
+import java.util.Set;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.ApiFixture.User;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Only a cancellation, or a user who may upgrade, ends the link between two rooms. Bans follow it in both directions. */
@@ -181,9 +181,6 @@ class UpgradeLinkTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a server that lacks the replacement cannot read its bans",
-            withExceptions = AssertionError.class)
     void bannedUserWhoseServerLacksTheReplacementEndsNoUpgrade() {
         federation.splitOff(north);
         String newId = upgradeRoom(creator, roomId);
@@ -194,6 +191,20 @@ class UpgradeLinkTest extends UpgradeFixture {
 
         assertThat(admin.put("/rooms/" + roomId + "/state/" + TOMBSTONE, "{}").status())
                 .isEqualTo(403);
+    }
+
+    @Test
+    void tombstoneForALostRoomIsRemovableAfterTheRevocationOfItsServer() {
+        String lostId = guest.createRoom("{}");
+        setLevel(creator, roomId, moderator, 100);
+        federation.exchangeEvents();
+        federation.isolateServers();
+        putState(moderator, roomId, TOMBSTONE, "{'replacement_room':'%s'}".formatted(lostId));
+        north.pullFrom(east, roomId);
+        assertWithdrawalIsForbidden(admin, roomId);
+
+        north.gateway.revokedServerNames = Set.of(east.serverName);
+        putState(admin, roomId, TOMBSTONE, "{}");
     }
 
     @ParameterizedTest

@@ -118,9 +118,6 @@ class UpgradeMoveTest extends UpgradeFixture {
 
     /** The room IDs decide which replacement remains, so a user on each side removes the settings from the local one. */
     @Test
-    @ExpectedToFail(
-            value = "the merge of two upgrades copies the old room's settings again",
-            withExceptions = AssertionError.class)
     void settingsThatAreRemovedFromAReplacementStayRemovedAfterAConcurrentUpgrade() {
         String oldId = createRoom(DEFAULT_VERSION, 100);
         ApiFixture.User colleague = north.registerUser("colleague");

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
@@ -9,6 +8,7 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.ApiFixture.User;
@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The effects of an old room's later events on its replacements, and the reverse. */
@@ -54,7 +53,6 @@ class UpgradeOldRoomTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "only the upgrade endpoint redacts ended tombstones", withExceptions = AssertionError.class)
     void repeatedManualUpgradeShowsNoLinkToTheWithdrawnRoom() {
         String withdrawnId = upgradeRoom(creator, roomId);
         putState(creator, roomId, TOMBSTONE, "{}");
@@ -155,21 +153,27 @@ class UpgradeOldRoomTest extends UpgradeFixture {
         assertThat(readMembership(newId, guest)).isEqualTo("join");
     }
 
-    @Test
-    @ExpectedToFail(value = "the erasure removes the mark of the repeated ban", withExceptions = AssertionError.class)
-    void unbanReachesTheOldRoomAfterTheErasureOfTheRepeatedBan() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unbanReachesTheOldRoomAfterTheErasureOfTheRepeatedBan(boolean isErasedAtOnce) {
         String newId = upgradeAndMove(roomId);
         moderator.changeMembership(newId, "ban", member.id).assertOk();
         awaitMembership(roomId, member, "ban");
-        redactState(moderator, roomId, "m.room.member/" + member.id);
         federation.awaitQuiescence();
+        EventId banId =
+                EventId.parse(creator.get("/rooms/" + roomId + "/state/m.room.member/" + member.id + "?format=event")
+                        .getString("event_id"));
+        redactState(moderator, roomId, "m.room.member/" + member.id);
+        if (!isErasedAtOnce) {
+            federation.awaitQuiescence();
+        }
+        federation.exchangeEvents();
         for (ApiFixture server : List.of(west, east, north)) {
             Room room = server.getRoom(roomId);
-            ApiFixture.runOnLoop(() -> room.eraseContent(
-                    requireNonNull(room.getCurrentState().get(EventTypes.MEMBER, member.id))
-                            .getPosition(),
-                    null));
+            ApiFixture.runOnLoop(() -> room.eraseContent(room.findPosition(banId), null));
         }
+        federation.awaitQuiescence();
+        List.of(west, east, north).forEach(server -> ApiFixture.runOnLoop(server::restartServer));
 
         moderator.changeMembership(newId, "unban", member.id).assertOk();
         awaitMembership(newId, member, "leave");
@@ -178,6 +182,7 @@ class UpgradeOldRoomTest extends UpgradeFixture {
         assertThat(readMembership(roomId, member))
                 .as("the membership in the old room")
                 .isEqualTo("leave");
+        assertThat(readMembership(newId, member)).isEqualTo("leave");
     }
 
     @Test

@@ -30,6 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Tag("slow")
 class UpgradeRevocationTest extends UpgradeFixture {
     private static final String TOMBSTONE = "m.room.tombstone";
+    private static final String EXCLUSION = "org.dunmore.weft.tombstone_exclusion/";
     private static final String JOIN_RULES = "m.room.join_rules";
 
     private final String roomId = createRoom(DEFAULT_VERSION, 100);
@@ -234,20 +235,78 @@ class UpgradeRevocationTest extends UpgradeFixture {
         assertThat(readMembership(newId, guest)).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(value = "no event can demote a creator in the old room", withExceptions = AssertionError.class)
-    void demotionOfAFormerCreatorCancelsAConcurrentWithdrawal() {
-        String oldId =
-                federation.createRoom(creator, "{'creation_content':{'additional_creators':['@admin:c.test']}}", admin);
-        String newId = upgradeRoom(creator, oldId);
-        awaitMembership(newId, admin, "join");
+    @ParameterizedTest
+    @CsvSource({"org.dunmore.weft.3, false, false", "12, false, true", "org.dunmore.weft.3, true, true"})
+    void demotionOfAFormerCreatorCancelsAConcurrentWithdrawal(
+            String version, boolean isRedacted, boolean upgradesAgain) {
+        String oldId = createRoomWithTwoCreators(version);
+        String newId = upgradeAndMove(oldId);
         federation.splitOff(north);
         setLevel(creator, newId, admin, 0);
-        putState(admin, oldId, TOMBSTONE, "{}");
+        awaitValue(oldId, EXCLUSION + creator.id, "/users/0", admin.id);
+        if (isRedacted) {
+            redactState(admin, oldId, TOMBSTONE);
+        } else {
+            putState(admin, oldId, TOMBSTONE, "{}");
+        }
+        String rivalId = upgradesAgain ? upgradeRoom(admin, oldId) : "";
         federation.healSplit();
         federation.awaitQuiescence();
 
         assertThat(readReplacementId(creator, oldId)).isEqualTo(newId);
+        assertThat(RandomUpgradesTest.listJoinedRooms(member)).doesNotContain(rivalId);
+        moderator.changeMembership(newId, "ban", member.id).assertOk();
+        awaitMembership(oldId, member, "ban");
+    }
+
+    @Test
+    void demotionThatFollowsAWithdrawalRevivesNoUpgrade() {
+        String oldId = createRoomWithTwoCreators(DEFAULT_VERSION);
+        String newId = upgradeAndMove(oldId);
+        setLevel(creator, newId, admin, 0);
+        awaitValue(oldId, EXCLUSION + creator.id, "/users/0", admin.id);
+        setLevel(creator, newId, admin, 100);
+        awaitValue(oldId, EXCLUSION + creator.id, "/users/0", "");
+        putState(admin, oldId, TOMBSTONE, "{}");
+        federation.exchangeEvents();
+        setLevel(creator, newId, admin, 0);
+        federation.awaitQuiescence();
+
+        assertThat(readReplacementId(creator, oldId)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no event can demote a creator in the old room", withExceptions = AssertionError.class)
+    void formerCreatorWhoIsBannedInTheReplacementModeratesNoOldRoom() {
+        String oldId = createRoomWithTwoCreators(DEFAULT_VERSION);
+        creator.changeMembership(upgradeAndMove(oldId), "ban", admin.id).assertOk();
+        federation.awaitQuiescence();
+
+        assertThat(admin.changeMembership(oldId, "ban", member.id).status()).isEqualTo(403);
+    }
+
+    @Test
+    void demotionInTheOldRoomWithdrawsAConcurrentSubstituteInTheReplacement() {
+        String oldId = createRoomWithTwoCreators(DEFAULT_VERSION);
+        setLevel(creator, oldId, moderator, 100);
+        federation.splitOff(north);
+        setLevel(admin, oldId, moderator, 75);
+        String newId = upgradeRoom(creator, oldId);
+        List.of(member, moderator).forEach(user -> awaitMembership(newId, user, "join"));
+        creator.post("/rooms/" + newId + "/leave", "{}").assertOk();
+        federation.exchangeEvents();
+        upgradeRoom(moderator, newId);
+        federation.healSplit();
+
+        federation.awaitAssertions(() -> assertThat(member.get("/rooms/" + newId + "/state/org.dunmore.weft.tombstone")
+                        .assertOk())
+                .isEmpty());
+    }
+
+    private String createRoomWithTwoCreators(String version) {
+        return federation.createRoom(creator, """
+                {'room_version':'%s','creation_content':{'additional_creators':['@admin:c.test']},
+                'power_level_content_override':{'users':{'@moderator:b.test':50}}}""".formatted(version), member, moderator, admin);
     }
 
     @Test
@@ -372,9 +431,6 @@ class UpgradeRevocationTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the changes between two tombstones for one replacement are not copied",
-            withExceptions = AssertionError.class)
     void repeatedTombstoneCopiesTheMembersAndStateThatFollowedTheWithdrawal() {
         String oldId = federation.createRoom(creator, "{}", member);
         String newId = upgradeRoom(creator, oldId);
@@ -415,9 +471,6 @@ class UpgradeRevocationTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the target's rank is the one that the replacement showed",
-            withExceptions = AssertionError.class)
     void promotionInTheOldRoomCancelsAConcurrentBanOfThatUserInTheReplacement() {
         federation.splitOff(north);
         setLevel(admin, roomId, member, 100);

@@ -12,11 +12,23 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Computes the events that repeat the bans by the users of a {@code replacement} in the old {@code room}, and that undo those. */
-record BackwardBans(Room room, WriteIndex replacement) {
-    /** Returns the users who are banned in only one of the rooms. */
+record BackwardBans(UpgradeLinks links, UpgradeGraph graph, Room room, WriteIndex replacement) {
+    /** Returns the users who are banned in only one of the rooms, or whose ban in the old room is redacted. */
     List<String> listUserIds() {
-        return Stream.concat(streamBannedIds(room, replacement.room), streamBannedIds(replacement.room, room))
+        Stream<String> redactedIds = room.getCurrentState().selectEvents(StateCategory.REMOVAL).stream()
+                .filter(this::isRedactedCopy)
+                .map(StateEvent::getStateKey);
+        return Stream.of(streamBannedIds(room, replacement.room), streamBannedIds(replacement.room, room), redactedIds)
+                .flatMap(userIds -> userIds)
                 .toList();
+    }
+
+    private boolean isRedactedCopy(StateEvent member) {
+        return isBackwardBan(new StateWrite(room, member)) && links.isRedacted(room, member);
+    }
+
+    private boolean isBackwardBan(StateWrite write) {
+        return graph.findRoom(room.getId()) != null && graph.getIndex(room).isBackwardBan(write);
     }
 
     private static Stream<String> streamBannedIds(Room banning, Room other) {
@@ -36,11 +48,14 @@ record BackwardBans(Room room, WriteIndex replacement) {
             CopyMark mark = ban.findMark();
             boolean stemsFromEarlierRoom =
                     mark != null && !mark.isBackward() && replacement.room.findPosition(ban.getOriginId()) < 0;
-            return shown != Membership.BAN && !stemsFromEarlierRoom
+            // The erasure of a redacted copy removes its mark, so a new copy attests it.
+            return (shown != Membership.BAN || (current != null && isRedactedCopy(current))) && !stemsFromEarlierRoom
                     ? createCopy(userId, Membership.BAN, ban, current)
                     : null;
         }
-        if (current == null || !isOwnCopy(new StateWrite(room, current), replacement.room)) {
+        if (current == null
+                || !(isOwnCopy(new StateWrite(room, current), replacement.room)
+                        || (new StateWrite(room, current).isErased() && isRedactedCopy(current)))) {
             return null;
         }
         StateWrite original = new StateWrite(
@@ -76,7 +91,12 @@ record BackwardBans(Room room, WriteIndex replacement) {
 
     private StateCopier.Copy createCopy(
             String userId, Membership membership, StateWrite original, @Nullable StateEvent current) {
-        CopyMark mark = createMark(original, current, replacement);
+        CopyMark mark = createMark(original, current, replacement)
+                .attestCopies(
+                        false,
+                        room.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).reversed().stream()
+                                .map(event -> new StateWrite(room, event))
+                                .filter(this::isBackwardBan));
         ObjectNode content = JsonFields.createObject()
                 .put("membership", membership.getJsonValue())
                 .set(CopyMark.PROPERTY, mark.json());

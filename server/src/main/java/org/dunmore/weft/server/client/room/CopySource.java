@@ -157,14 +157,11 @@ final class CopySource {
     /**
      * A level that a state of the replacement demands, and the entries that determine it.
      *
-     * @param isThreshold whether {@code level} is that of the first of {@code entries} that has one, and independent of the write's target
+     * @param margin by how much {@code level} exceeds that of the first of {@code entries} that has one: 1 for the rank of a user, and otherwise 0
      */
-    record Requirement(ToLongFunction<RoomState> level, List<LevelDocument.Entry> entries, boolean isThreshold) {
+    record Requirement(ToLongFunction<RoomState> level, List<LevelDocument.Entry> entries, int margin) {
         Requirement(String property, ToLongFunction<PowerLevels> level) {
-            this(
-                    state -> level.applyAsLong(state.getPowerLevels()),
-                    List.of(new LevelDocument.Entry("", property)),
-                    true);
+            this(state -> level.applyAsLong(state.getPowerLevels()), List.of(new LevelDocument.Entry("", property)), 0);
         }
     }
 
@@ -190,7 +187,10 @@ final class CopySource {
                 List.of(
                         new LevelDocument.Entry(LevelDocument.EVENTS, event.getType()),
                         new LevelDocument.Entry("", "state_default")),
-                true);
+                0);
+        if (event.getType().equals(UpgradeLinks.SUBSTITUTE_TYPE)) {
+            return List.of(type, new Requirement(_ -> RoomPlan.ADMINISTRATOR_LEVEL, List.of(), 0));
+        }
         LevelDocument.Entry entry = write.entry();
         if (entry == null) {
             return event.getType().equals(RetentionPolicies.EVENT_TYPE)
@@ -202,7 +202,7 @@ final class CopySource {
                     : List.of(type);
         }
         Requirement newValue =
-                new Requirement(_ -> Objects.requireNonNullElse(write.level(), Long.MIN_VALUE), List.of(), false);
+                new Requirement(_ -> Objects.requireNonNullElse(write.level(), Long.MIN_VALUE), List.of(), 0);
         if (entry.section().equals(LevelDocument.USERS)) {
             return entry.name().equals(event.getSender())
                     ? List.of(type, newValue)
@@ -211,14 +211,14 @@ final class CopySource {
         ToLongFunction<RoomState> oldLevel = state -> Objects.requireNonNullElse(
                 state.getPowerLevels().findEntryLevel(entry.section(), entry.name()),
                 LevelDocument.getDefaultLevel(entry));
-        return List.of(type, newValue, new Requirement(oldLevel, List.of(entry), false));
+        return List.of(type, newValue, new Requirement(oldLevel, List.of(entry), 0));
     }
 
     private static Requirement createRankRequirement(String userId) {
         return new Requirement(
                 state -> Math.min(state.getPowerLevels().getUserLevel(userId), PowerLevels.INFINITE - 1) + 1,
                 List.of(new LevelDocument.Entry(LevelDocument.USERS, userId), StateWrite.USERS_DEFAULT),
-                false);
+                1);
     }
 
     private static boolean isServerSeal(StateEvent event) {

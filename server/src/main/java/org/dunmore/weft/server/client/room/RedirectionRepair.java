@@ -23,7 +23,7 @@ record RedirectionRepair(RoomUpgrades.Services services, UpgradeLinks links, Roo
     /** Writes in the name of the highest local member who may upgrade, if there is one. */
     void repairTombstone() {
         if (needsRepair()) {
-            services.findLocalUpgrader(room).ifPresent(this::replaceTombstone);
+            services.findLocalUpgrader(links, room).ifPresent(this::replaceTombstone);
         }
     }
 

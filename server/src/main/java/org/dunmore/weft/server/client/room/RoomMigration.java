@@ -231,7 +231,8 @@ final class RoomMigration {
         }
         boolean isDue = isFinished(SETTINGS_DUE_STEP + userId);
         if (isDue || hasRecordedMove(successor, userId)) {
-            boolean isCopied = services.settings().copyRoomSettings(userId, room.getId(), successorId, !isDue);
+            boolean isCopied = services.settings()
+                    .copyRoomSettings(userId, findSettingsSource(userId).getId(), successorId, !isDue);
             links.listReachableRooms(successor).stream()
                     .skip(1)
                     .filter(later -> RoomAccess.isJoined(later, userId))
@@ -239,6 +240,17 @@ final class RoomMigration {
                             services.settings().copyRoomSettings(userId, successorId, later.getId(), !isCopied));
         }
         markFinished(userId);
+    }
+
+    /** A user whom a concurrent upgrade has moved first has the current settings in its room. */
+    private Room findSettingsSource(String userId) {
+        return links.listSuccessors(room).stream()
+                .filter(other -> finishedSteps.contains(
+                        room.getId().toString(), other.getId().toString(), userId))
+                .flatMap(other -> Stream.of(links.findLastUpgrade(other), other))
+                .filter(other -> RoomAccess.isJoined(other, userId))
+                .findFirst()
+                .orElse(room);
     }
 
     /** Copies the settings of the users who have left the old room while those waited for the server log. */
@@ -316,14 +328,23 @@ final class RoomMigration {
                 : reconciler
                         .reconcileChanges(room, successor, upgraderIds, tombstone.getSender())
                         .thenCompose(_ -> services.rooms().prepareRoom(room.getId()))
+                        .thenRun(this::excludeUsers)
                         .thenRun(this::repeatRedactedTombstone)
                         .thenRun(this::keepRoomClosed);
+    }
+
+    private void excludeUsers() {
+        UpgradeLinks.Tombstone current = links.findTombstone(room);
+        if (current != null && current.successorId().equals(successorId)) {
+            new WithdrawalRights(links, room, current).repairTombstone(services);
+        }
     }
 
     /** Clients and servers of 0.4.0 follow no redacted tombstone. For this release, a tombstone in a replaced room decides nothing. */
     private void repeatRedactedTombstone() {
         if (successorId.equals(links.findRedactedSuccessorId(room))) {
-            services.findLocalUpgrader(room).ifPresent(userId -> services.authorTombstone(room, userId, successorId));
+            services.findLocalUpgrader(links, room)
+                    .ifPresent(userId -> services.authorTombstone(room, userId, successorId));
         }
     }
 
@@ -337,7 +358,7 @@ final class RoomMigration {
             }
         }
         if (links.findSuccessorId(room) != null && !new ClosingLevels(room, room.getCurrentState()).isClosed()) {
-            services.findLocalUpgrader(room).ifPresent(userId -> services.raiseMessageLevel(room, userId));
+            services.findLocalUpgrader(links, room).ifPresent(userId -> services.raiseMessageLevel(room, userId));
         }
     }
 
@@ -378,7 +399,7 @@ final class RoomMigration {
             RoomId roomId, @Nullable RoomId expectedSuccessorId, RoomId newSuccessorId) {
         return services.rooms().prepareRoom(roomId).thenAccept(redirected -> {
             if (Objects.equals(links.findSuccessorId(redirected), expectedSuccessorId)) {
-                services.findLocalUpgrader(redirected)
+                services.findLocalUpgrader(links, redirected)
                         .ifPresent(userId -> services.closeRoom(redirected, userId, newSuccessorId));
             }
         });

@@ -18,7 +18,6 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
-import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Declines;
@@ -79,8 +78,8 @@ public final class RoomUpgrades {
                     .toList();
         }
 
-        Optional<String> findLocalUpgrader(Room room) {
-            return findHighestMember(room, userId -> UpgradeLinks.mayUpgrade(room, userId));
+        Optional<String> findLocalUpgrader(UpgradeLinks links, Room room) {
+            return findHighestMember(room, userId -> links.mayWriteTombstone(room, userId));
         }
 
         /** Returns the highest local member who has the level for the state {@code type}. */
@@ -194,7 +193,7 @@ public final class RoomUpgrades {
         RoomVersion requestedVersion = parseOptionalVersion(options.findString("new_version"));
         boolean isDryRun = options.getBoolean("dry_run", false);
         boolean isForced = options.getBoolean("force", false);
-        String userId = services.findLocalUpgrader(room)
+        String userId = services.findLocalUpgrader(links, room)
                 .orElseThrow(() -> MatrixException.createForbiddenError("no member of " + room.getId()
                         + " on this server may send m.room.tombstone; its creators are " + listCreators(room)));
         return checkServers(room, requestedVersion)
@@ -266,7 +265,7 @@ public final class RoomUpgrades {
             if (!context.gateway().getServerLog().mayLackRows()) {
                 services.settings().copyRoomSettings(userId, room.getId(), successorId, false);
             }
-            redactEndedTombstones(room, userId);
+            redactEndedTombstones(room, userId, successorId);
             announceOutdatedServers(room, userId, report.path(OUTDATED_SERVERS));
             services.closeRoom(room, userId, successorId);
             return scheduler
@@ -313,8 +312,8 @@ public final class RoomUpgrades {
     }
 
     /** Release 0.4.0 takes a withdrawn tombstone for that of a concurrent upgrade, unless it is redacted. */
-    private void redactEndedTombstones(Room room, String userId) {
-        links.listLinkingEvents(room)
+    private void redactEndedTombstones(Room room, String userId, RoomId successorId) {
+        links.listLinkingEvents(room, successorId)
                 .forEach(tombstone -> services.authorIfPermitted(
                         room,
                         userId,
@@ -392,42 +391,21 @@ public final class RoomUpgrades {
         return identifier == null ? null : RoomPlan.parseVersion("new_version", identifier);
     }
 
-    /**
-     * Fails if {@code userId} could end the upgrade of {@code room}, and lacks that right in the last replacement. No copy can demote a
-     * creator or an equal of the upgrader in the old room, so such a user controls its current levels, and only those before the tombstone
-     * count. A user who outranked the upgrader then keeps the right.
-     */
+    /** See {@link WithdrawalRights#requireRight}. */
     void requireRightInReplacement(Room room, String userId) {
         UpgradeLinks.Tombstone tombstone = links.findTombstone(room);
-        Room lastRoom = links.findLastUpgrade(room);
-        if (tombstone == null || lastRoom.equals(room) || !UpgradeLinks.mayUpgrade(room, userId)) {
-            return;
+        if (tombstone != null) {
+            new WithdrawalRights(links, room, tombstone).requireRight(services, userId);
         }
-        PowerLevels formerLevels =
-                room.getState(tombstone.event().getFrontierBefore()).getPowerLevels();
-        long formerLevel = formerLevels.getUserLevel(userId);
-        if (formerLevel > formerLevels.getUserLevel(tombstone.event().getSender())) {
-            return;
-        }
-        RoomState state = lastRoom.getCurrentState();
-        long level = state.getPowerLevels().getUserLevel(userId);
-        long requiredLevel = Math.min(
-                RoomPlan.ADMINISTRATOR_LEVEL,
-                Math.max(formerLevel, formerLevels.getRequiredLevel(UpgradeLinks.TOMBSTONE_TYPE, true)));
-        StateEvent member = state.get(EventTypes.MEMBER, userId);
-        boolean isRemoved = member != null
-                && (member.getMembership() == Membership.BAN || new StateWrite(lastRoom, member).isKick());
-        if (isRemoved || level < requiredLevel) {
-            throw MatrixException.createForbiddenError(
-                    "the user is removed or has a level below " + requiredLevel + " in the replacement "
-                            + lastRoom.getId() + ", and cannot change the tombstone of " + room.getId());
-        }
-        // A server without a member receives no later ban or demotion. Neither can apply to a creator.
-        if (level != PowerLevels.INFINITE
-                && !lastRoom.getServers().isJoined(context.serverName())
-                && !lastRoom.getServers().getJoinedServers().isEmpty()) {
-            throw MatrixException.createForbiddenError("this server has no member in the replacement "
-                    + lastRoom.getId() + "; join it before changing the tombstone of " + room.getId());
+    }
+
+    /** Prepares {@code room} for the tombstone with {@code content} that a client sends itself. */
+    void prepareTombstone(Room room, String userId, ObjectNode content) {
+        requireRightInReplacement(room, userId);
+        RoomId successorId = UpgradeLinks.parseRoomId(
+                content.path(UpgradeLinks.REPLACEMENT_ROOM).stringValue(""));
+        if (successorId != null && links.findTombstone(room) == null && UpgradeLinks.mayUpgrade(room, userId)) {
+            redactEndedTombstones(room, userId, successorId);
         }
     }
 

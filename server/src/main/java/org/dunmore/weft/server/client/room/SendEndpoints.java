@@ -203,7 +203,9 @@ public final class SendEndpoints {
                     } else if (type.equals(EventTypes.JOIN_RULES)) {
                         requireImplementedJoinRule(content.object());
                     } else if (UpgradeLinks.TOMBSTONE_TYPES.contains(type)) {
-                        upgrades.requireRightInReplacement(room, sender);
+                        upgrades.prepareTombstone(room, sender, content.object());
+                    } else if (type.equals(WithdrawalRights.EXCLUSION_TYPE)) {
+                        throw MatrixException.createForbiddenError("only servers write events of the type " + type);
                     } else if (isOwnJoin) {
                         memberships.encryptionPolicy.checkJoin(room, sender);
                     }

@@ -135,7 +135,9 @@ final class SenderRights {
         }
         return CopySource.listRequirements(write).stream().anyMatch(requirement -> {
             long usedRequirement = requirement.level().applyAsLong(before);
-            long required = requirement.isThreshold() ? readLevel(requirement.entries(), write) : usedRequirement;
+            long required = requirement.entries().isEmpty()
+                    ? usedRequirement
+                    : readLevel(requirement.entries(), write) + requirement.margin();
             // Whatever the room's own rules have accepted with the same levels stays.
             return senderLevel < required && (senderLevel < usedLevel || required > usedRequirement);
         });

@@ -151,7 +151,7 @@ final class StateReconciler {
                     && !tombstones.isEmpty()
                     && tombstones.stream()
                             .allMatch(tombstone -> merger.isRevoked(new StateWrite(target, tombstone.event())))) {
-                services.findLocalUpgrader(target)
+                services.findLocalUpgrader(links, target)
                         .ifPresent(userId -> services.authorIfPermitted(
                                 target, userId, current.event().getType(), "", JsonFields.createObject()));
             }
@@ -237,12 +237,13 @@ final class StateReconciler {
             if (!room.getServers().isJoined(context.serverName())) {
                 return CompletableFuture.completedFuture(null);
             }
-            BackwardBans bans = new BackwardBans(room, graph.getIndex(target));
+            BackwardBans bans = new BackwardBans(links, graph, room, graph.getIndex(target));
             return runSteps(room, bans.listUserIds(), userId -> {
                 for (int count = 0; count < MAX_COPIES_PER_KEY; count++) {
                     if (!authorBackwardCopy(room, bans.createCopy(userId), upgraderId)) {
                         return;
                     }
+                    updateIndexesNow();
                 }
             });
         }

@@ -112,16 +112,48 @@ final class UpgradeLinks {
 
     /** A substitute counts if the state has no {@code m.room.tombstone}, or one whose end precedes the substitute. */
     private @Nullable Tombstone findTombstone(Room room, int frontier) {
-        StateEvent event = room.getStateGraph().getStateEvent(frontier, TOMBSTONE_TYPE, "");
-        Tombstone tombstone = parseTombstone(room, event);
+        StateEvent event =
+                skipExcludedEvents(room, room.getStateGraph().getStateEvent(frontier, TOMBSTONE_TYPE, ""), frontier);
+        Tombstone tombstone = parseTombstone(room, event, frontier);
         if (tombstone != null) {
             return tombstone;
         }
-        StateEvent substitute =
-                findEntitledSubstitute(room, room.getStateGraph().getStateEvent(frontier, SUBSTITUTE_TYPE, ""));
+        StateEvent substitute = skipExcludedEvents(
+                room,
+                findEntitledSubstitute(room, room.getStateGraph().getStateEvent(frontier, SUBSTITUTE_TYPE, "")),
+                frontier);
         return substitute != null && (event == null || followsEnd(room, substitute, event))
-                ? parseTombstone(room, substitute)
+                ? parseTombstone(room, substitute, frontier)
                 : null;
+    }
+
+    /** Returns the newest event in the lineage of {@code newest} that no {@linkplain WithdrawalRights exclusion} in the state of {@code frontier} cancels. */
+    private @Nullable StateEvent skipExcludedEvents(Room room, @Nullable StateEvent newest, int frontier) {
+        List<StateEvent> lineage = Stream.iterate(newest, Objects::nonNull, StateEvent::getReplacedEvent)
+                .limit(MAX_LINK_COUNT)
+                .filter(event -> event.getType().equals(TOMBSTONE_TYPE) || wasEntitled(room, event))
+                .toList();
+        StateEvent remaining = null;
+        for (StateEvent event : lineage.reversed()) {
+            Tombstone link = remaining != null && WithdrawalRights.hasExclusion(room, remaining.getSender())
+                    ? parseTombstone(room, remaining, frontier)
+                    : null;
+            if (link == null
+                    || !new WithdrawalRights(this, room, link)
+                            .cancelsEvent(room.getEvent(event.getPosition()), frontier)) {
+                remaining = event;
+            }
+        }
+        return remaining;
+    }
+
+    /** Returns whether {@code userId} may upgrade {@code room}, and no exclusion would cancel that user's tombstone. */
+    boolean mayWriteTombstone(Room room, String userId) {
+        if (!mayUpgrade(room, userId)) {
+            return false;
+        }
+        Tombstone tombstone = findTombstone(room);
+        return tombstone == null || !new WithdrawalRights(this, room, tombstone).isExcluded(userId);
     }
 
     /** A tombstone that names a room ends with its redaction. One that names none is itself the end. */
@@ -158,18 +190,22 @@ final class UpgradeLinks {
     }
 
     /** A redaction ends the link only if its sender may upgrade. After an erasure, the link is the one that this server has stored. */
-    private @Nullable Tombstone parseTombstone(Room room, @Nullable StateEvent event) {
+    private @Nullable Tombstone parseTombstone(Room room, @Nullable StateEvent event, int frontier) {
         if (event == null || (event.getType().equals(SUBSTITUTE_TYPE) && !isValidSubstitute(room, event))) {
             return null;
         }
-        StoredEvent redaction = findRedaction(room, event.getPosition());
-        if (redaction != null
-                && redaction.getPosition() != event.getPosition()
-                && endsLink(room.getState(redaction.getFrontierBefore()), redaction.getSender(), event)) {
+        RoomId successorId = readSuccessorId(room, event);
+        if (successorId == null) {
             return null;
         }
-        RoomId successorId = readSuccessorId(room, event);
-        return successorId == null ? null : new Tombstone(event, successorId);
+        Tombstone tombstone = new Tombstone(event, successorId);
+        StoredEvent redaction = findRedaction(room, event.getPosition());
+        return redaction != null
+                        && redaction.getPosition() != event.getPosition()
+                        && endsLink(room.getState(redaction.getFrontierBefore()), redaction.getSender(), event)
+                        && !new WithdrawalRights(this, room, tombstone).cancelsEvent(redaction, frontier)
+                ? null
+                : tombstone;
     }
 
     /** Returns the room that the tombstone {@code event} names, whether or not it is in force or redacted. */
@@ -293,25 +329,27 @@ final class UpgradeLinks {
                 .stream()
                 .filter(event -> (event.getType().equals(TOMBSTONE_TYPE) || wasEntitled(room, event))
                         && validity.isValid(event)
+                        && event.equals(skipExcludedEvents(room, event, room.getCurrentFrontier()))
                         && (!followsUpgrade(room, event) || isWithdrawal(room, event)))
                 .toList();
         return decisions.stream()
                 .filter(event -> decisions.stream()
                         .noneMatch(other -> room.getStateGraph().includesEvent(other.getFrontierBefore(), event)))
-                .map(event -> parseTombstone(room, event))
+                .map(event -> parseTombstone(room, event, room.getCurrentFrontier()))
                 .filter(Objects::nonNull)
                 .toList();
     }
 
-    /** Returns those of the newest tombstones of {@code room} that clients see with a link, whether or not they are in force. */
-    List<StateEvent> listLinkingEvents(Room room) {
+    /** Returns those of the newest tombstones of {@code room} that clients see with a link to another room than {@code successorId}, whether or not they are in force. */
+    List<StateEvent> listLinkingEvents(Room room, RoomId successorId) {
         return streamNewestTombstones(room)
-                .filter(event -> readContent(room, event).has(REPLACEMENT_ROOM))
+                .filter(event -> readContent(room, event).has(REPLACEMENT_ROOM)
+                        && !successorId.equals(readSuccessorId(room, event)))
                 .toList();
     }
 
     private boolean isWithdrawal(Room room, StateEvent tombstone) {
-        return !isRedacted(room, tombstone) && parseTombstone(room, tombstone) == null;
+        return !isRedacted(room, tombstone) && parseTombstone(room, tombstone, room.getCurrentFrontier()) == null;
     }
 
     static boolean mayUpgrade(Room room, String userId) {

@@ -5,10 +5,12 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -39,6 +41,7 @@ final class WriteIndex {
             EventTypes.REDACTION,
             "m.room.pinned_events",
             SEAL_RECEIPT_TYPE,
+            WithdrawalRights.EXCLUSION_TYPE,
             UpgradeLinks.TOMBSTONE_TYPE,
             UpgradeLinks.SUBSTITUTE_TYPE);
 
@@ -112,7 +115,7 @@ final class WriteIndex {
         return changeCount;
     }
 
-    /** Includes a write between a withdrawal and a new tombstone for the same successor. */
+    /** Includes a write between a withdrawal and a new tombstone for the same successor. That is copied, but revokes nothing before its copy. */
     boolean followsUpgrade(StateWrite write) {
         return links.followsUpgrade(room, write.event())
                 || snapshotTombstones.stream()
@@ -150,7 +153,7 @@ final class WriteIndex {
         }
         postUpgradeEvents.set(
                 event.getIndex(),
-                mark == null && !write.isIncludedIn(node.getSnapshotFrontier()) && followsUpgrade(write));
+                mark == null && !write.isIncludedIn(node.getSnapshotFrontier()) && links.followsUpgrade(room, event));
         if (concernsSuccessor(write)) {
             changeCount++;
         }
@@ -234,11 +237,35 @@ final class WriteIndex {
         LevelDocument.Entry entry = write.entry();
         int index = write.event().getIndex();
         return !excludedEvents.get(index)
+                && !isErasedBackwardBan(write)
                 && (!postUpgradeEvents.get(index)
                         || write.event().getType().equals(EventTypes.SEAL)
                         || write.isBanOrSeal()
                         || write.isUnban()
                         || (entry != null && entry.section().equals(LevelDocument.USERS)));
+    }
+
+    /** Returns whether {@code write} is a ban that repeats one of a later room, even if an erasure has removed its mark. */
+    boolean isBackwardBan(StateWrite write) {
+        return write.event().getMembership() == Membership.BAN
+                && (excludedEvents.get(write.event().getIndex()) || isErasedBackwardBan(write));
+    }
+
+    /** Any moderator of this room can forge the attestation, so the successor must have a ban that is no copy from here. */
+    private boolean isErasedBackwardBan(StateWrite write) {
+        Room successor = node.successor();
+        return successor != null
+                && write.event().getMembership() == Membership.BAN
+                && write.isErased()
+                && followsUpgrade(write)
+                && isAttestedCopy(write)
+                && successor
+                        .getStateGraph()
+                        .listEventsOfKey(EventTypes.MEMBER, write.event().getStateKey())
+                        .stream()
+                        .filter(event -> event.getMembership() == Membership.BAN)
+                        .map(ban -> Optional.ofNullable(CopyMark.findMark(successor, ban)))
+                        .anyMatch(mark -> mark.map(CopyMark::isBackward).orElse(true));
     }
 
     /** Returns all events of {@code key}, newest first. */
