@@ -63,6 +63,7 @@ def run_sliding_loop(recorder: Recorder, device: Device, generator: random.Rando
                     "timeline": {
                         "events": room.get("timeline", []),
                         "limited": room.get("limited", False),
+                        "org.dunmore.weft.contiguous": room.get("org.dunmore.weft.contiguous", False),
                         "prev_batch": room.get("prev_batch"),
                     },
                     "state_after": {"events": room.get("required_state", [])},
@@ -128,7 +129,8 @@ def record_update(
         "request_time": request_time,
         "time": recorder.get_time(),
         "since": since,
-        "limited": timeline.get("limited", False),
+        # A contiguous timeline is checked as a page, so any event that it skips is a finding.
+        "limited": timeline.get("limited", False) and not timeline.get("org.dunmore.weft.contiguous", False),
         "prev_batch": timeline.get("prev_batch"),
         "is_new": room_id not in device.joined,
         "events": [summarize_event(event) for event in timeline.get("events", [])],

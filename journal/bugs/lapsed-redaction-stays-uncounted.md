@@ -10,6 +10,6 @@ and running clients still show the message as removed.
 **Fix.** `RedactedMessages` stores each message that a block omits because of another user's redaction. New state events start a sliced review of the redactions that are not their ancestors, so a room without forks reviews nothing.
 A message that is shown again enters the list of retractions, which discards its block and sends every device a new count.
 
-**Rejected.** A limited timeline would make running clients load the text again, but a client without a partial view is promised none, and the checker's rule `sync_gap` enforces that. Matrix has no event that undoes a redaction, so such a client shows the message as removed until it reloads the room.
+**Rejected.** A limited timeline would make running clients load the text again, but a client without a partial view is promised none, and the checker's rule `sync_gap` enforces that. Matrix has no event that undoes a redaction, so such a client shows the message as removed until it reloads the room. [A later fix](canceled-redaction-stays-in-client.md) sends a limited timeline that omits nothing.
 
 **Test.** `CanceledRedactionTest.messageIsUnreadAgainAfterItsRedactionIsCanceled`.

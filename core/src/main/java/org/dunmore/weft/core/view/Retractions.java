@@ -35,6 +35,7 @@ public final class Retractions {
     private final Seals seals;
     private final Redactions redactions;
     private final OmittedEvents omittedEvents;
+    private final EditSweeps editSweeps;
 
     /** The sweeps of all seals before this position are complete. */
     private int openSweepPosition;
@@ -62,6 +63,8 @@ public final class Retractions {
         EXPIRY_END,
         /** A synthetic redaction, unless the target is still expired. Retention erases every message, and clients keep theirs. */
         ERASURE_AFTER_EXPIRY,
+        /** A new timeline that omits nothing: the client may hold the target as redacted, and that redaction has been canceled. */
+        RESTORATION,
         /** A synthetic redaction. Its entries are stored without a kind. */
         REDACTION;
 
@@ -95,7 +98,14 @@ public final class Retractions {
         }
     }
 
-    Retractions(KeyValueStore store, Room room, Ancestry ancestry, Seals seals, Redactions redactions) {
+    Retractions(
+            KeyValueStore store,
+            Room room,
+            Ancestry ancestry,
+            Seals seals,
+            Redactions redactions,
+            EditSweeps editSweeps) {
+        this.editSweeps = editSweeps;
         this.store = store;
         this.room = room;
         this.ancestry = ancestry;
@@ -140,7 +150,11 @@ public final class Retractions {
 
     /** Returns whether {@link #searchSlice} has work to do. */
     public boolean isSearchPending() {
-        return isLiftPending || openSweepPosition != NO_OPEN_SWEEP || reviewScheduled || reviewPosition != NO_REVIEW;
+        return isLiftPending
+                || editSweeps.isPending()
+                || openSweepPosition != NO_OPEN_SWEEP
+                || reviewScheduled
+                || reviewPosition != NO_REVIEW;
     }
 
     /** Continues the search for a few milliseconds. */
@@ -158,6 +172,14 @@ public final class Retractions {
         if (openSweepPosition != NO_OPEN_SWEEP) {
             continueFirstOpenSweep();
         }
+        if (editSweeps.isPending()) {
+            editSweeps.readSlice().forEach(this::appendRetraction);
+        }
+    }
+
+    /** Lists the edits of the target of {@code removal} in later slices. */
+    void addEditSweep(Retraction removal) {
+        editSweeps.addSweep(removal);
     }
 
     /** Records that a client may have been shown the target of the redaction at {@code position} in full. */
@@ -182,9 +204,9 @@ public final class Retractions {
         appendRetraction(new Retraction(startPosition, room.getLength() - 1, kind));
     }
 
-    /** Lists an event whose redaction has stopped taking effect. While it is shown in full, the entry only causes a recount. */
+    /** Lists an event whose redaction has stopped taking effect. */
     public void addRestoredEvent(int position) {
-        appendRetraction(new Retraction(position, position));
+        appendRetraction(new Retraction(position, position, Kind.RESTORATION));
     }
 
     /** Records that a timeline omits the void {@code event}, if the cause is a provisional seal. */
@@ -301,7 +323,9 @@ public final class Retractions {
             StoredEvent target = requireNonNull(redactions.findTarget(redaction));
             if (redactions.computeEffect(redaction, target) == Redactions.Effect.APPLIED) {
                 store.delete(Table.SUPPRESSED_REDACTIONS.createKey(room.getNumber(), position));
-                appendRetraction(new Retraction(target.getPosition(), position));
+                Retraction retraction = new Retraction(target.getPosition(), position);
+                editSweeps.resetSweep(retraction);
+                appendRetraction(retraction);
             }
         }
         reviewPosition = positions.size() < REVIEW_SLICE_COUNT ? NO_REVIEW : positions.getInt(positions.size() - 1) + 1;

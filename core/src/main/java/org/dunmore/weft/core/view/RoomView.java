@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.Decline;
@@ -31,6 +32,7 @@ public final class RoomView {
     private final Redactions redactions;
     private final Retractions retractions;
     private final Consumer<Room> expiryListener;
+    private BiConsumer<StoredEvent, StoredEvent> redactionListener = (_, _) -> {};
     private @Nullable HistoryOrder order;
     private @Nullable Boolean isReplacement;
     private RoomState state = RoomState.EMPTY;
@@ -61,7 +63,7 @@ public final class RoomView {
         revocations = new RightRevocations(room, ancestry);
         seals = new Seals(room, ancestry, revocations);
         redactions = new Redactions(store, room, seals, revocations);
-        retractions = new Retractions(store, room, ancestry, seals, redactions);
+        retractions = new Retractions(store, room, ancestry, seals, redactions, new EditSweeps(store, this));
         restricted = store.get(Table.RESTRICTED_ROOMS.createKey(room.getNumber())) != null;
     }
 
@@ -80,6 +82,11 @@ public final class RoomView {
     public Redactions getRedactions() {
         updateState();
         return redactions;
+    }
+
+    /** {@code listener} receives a target and its redaction whenever either is shown while the redaction takes effect. */
+    public void setRedactionListener(BiConsumer<StoredEvent, StoredEvent> listener) {
+        redactionListener = listener;
     }
 
     public RightRevocations getRevocations() {
@@ -175,6 +182,7 @@ public final class RoomView {
             if (effect != Redactions.Effect.APPLIED) {
                 return null;
             }
+            redactionListener.accept(requireNonNull(target), event);
         }
         if (seals.isVoid(event, event.getSender())) {
             retractions.addOmittedEvent(event);
@@ -348,6 +356,9 @@ public final class RoomView {
         dependencies.hasRedaction |= isTargeted;
         StoredEvent redaction =
                 isTargeted ? redactions.findRedaction(event, retractions::addSuppressedRedaction) : null;
+        if (redaction != null) {
+            redactionListener.accept(event, redaction);
+        }
         return redaction == null
                         && (body.erasure() != null || room.getRestrictions().hidesEvent(event))
                 ? event

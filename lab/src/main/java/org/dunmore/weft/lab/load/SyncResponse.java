@@ -50,16 +50,19 @@ record SyncResponse(String nextBatch, List<Timeline> timelines) {
 
     private static Timeline readTimeline(String roomId, JsonParser parser, ResponseBody body, EventTable table) {
         boolean limited = false;
+        boolean isContiguous = false;
         List<EventTable.Entry> events = List.of();
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             switch (name) {
                 case "limited" -> limited = parser.getBooleanValue();
+                case "org.dunmore.weft.contiguous" -> isContiguous = parser.getBooleanValue();
                 case "events" -> events = table.readEvents(parser, body);
                 default -> parser.skipChildren();
             }
         }
-        return new Timeline(roomId, limited, events);
+        // A contiguous timeline is checked as a page, so any event that it skips is a violation.
+        return new Timeline(roomId, limited && !isContiguous, events);
     }
 
     /** Consumes the object at which {@code parser} stands, and lets {@code readValue} consume one field's value. */

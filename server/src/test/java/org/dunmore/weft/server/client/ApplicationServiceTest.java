@@ -36,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class ApplicationServiceTest {
@@ -169,6 +171,32 @@ class ApplicationServiceTest {
             assertThat(event.get("content")).isEmpty();
         });
         assertThat(takeTextsUntil(amal, "last")).containsExactly("m.room.redaction", "last");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 150})
+    void editsOfARedactedMessageGetRedactions(int editCount) throws InterruptedException {
+        String originalId = amal.sendText(roomId, "original").getString("event_id");
+        List<String> expectedIds = new ArrayList<>(List.of(originalId));
+        for (int index = 0; index < editCount; index++) {
+            expectedIds.add(amal.put(
+                            "/rooms/" + roomId + "/send/m.room.message/edit" + index,
+                            "{'body':'*','m.relates_to':{'rel_type':'m.replace','event_id':'%s'}}"
+                                    .formatted(originalId))
+                    .getString("event_id"));
+        }
+        takeTextsUntil(amal, "edited");
+
+        amal.put("/rooms/" + roomId + "/redact/" + originalId + "/1", "{}").assertOk();
+
+        List<JsonNode> events = new ArrayList<>();
+        while (events.size() < expectedIds.size()) {
+            events.addAll(takeAcceptedAttempt().events);
+        }
+        assertThat(events)
+                .extracting(event -> event.path("redacts").stringValue(""))
+                .containsExactlyInAnyOrderElementsOf(expectedIds);
+        assertThat(takeTextsUntil(amal, "last")).containsExactly("last");
     }
 
     @Test

@@ -10,7 +10,6 @@ import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a client that holds an edit receives when the original is redacted. */
@@ -53,20 +52,31 @@ class EditRetractionTest {
         assertThat(listRedactedIds(token, "{}")).containsExactly(originalId);
     }
 
-    @Test
-    @ExpectedToFail(value = "only the last 100 edits get a redaction", withExceptions = AssertionError.class)
-    void syncRedactsTheFirstOfVeryManyEdits() {
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '`',
+            value = {"false, 0, {}", "true, 0, {}", "false, 1001, {'limit':1}"})
+    void syncRedactsEachOfVeryManyEdits(boolean restarts, int followingCount, String timelineFilter) {
         bo.joinRoom(roomId).assertOk();
         String originalId = bo.sendText(roomId, "old").getString("event_id");
-        String firstEditId = sendEdit(bo, originalId, "first");
-        for (int index = 0; index < 100; index++) {
-            sendEdit(bo, originalId, "edit" + index);
+        List<String> expectedIds = new ArrayList<>(List.of(originalId));
+        for (int index = 0; index < 300; index++) {
+            expectedIds.add(sendEdit(bo, originalId, "edit" + index));
         }
+        sendEdit(amal, originalId, "foreign");
         String token = amal.get("/sync").getString("next_batch");
 
         redactEvent(originalId);
+        sendTexts(followingCount);
+        if (restarts) {
+            amal.get("/sync?since=" + token).assertOk();
+            server.restartServer();
+        }
 
-        assertThat(listRedactedIds(token, "{}")).contains(firstEditId);
+        assertThat(listRedactedIds(token, timelineFilter)).containsExactlyInAnyOrderElementsOf(expectedIds);
+        assertThat(listRedactedIds(token, timelineFilter))
+                .as("a second client")
+                .containsExactlyInAnyOrderElementsOf(expectedIds);
     }
 
     private String sendEdit(User sender, String originalId, String text) {

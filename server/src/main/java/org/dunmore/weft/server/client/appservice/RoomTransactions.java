@@ -12,6 +12,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.view.HeldEdits;
 import org.dunmore.weft.core.view.Retractions;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
@@ -137,7 +138,8 @@ final class RoomTransactions {
         if (isReplayDue(room)) {
             BiPredicate<StoredEvent, EventBody> aliasFilter = selector.createAliasOnlyFilter(room);
             if (aliasFilter != null) {
-                return new Reader(timeline.getView(room), aliasFilter).replayEvents();
+                Reader reader = new Reader(timeline.getView(room), aliasFilter);
+                return reader.indexEdits() ? reader.replayEvents() : new Transaction();
             }
             advanceReplay(room, replayEndPositions.getPosition(room));
         }
@@ -157,6 +159,9 @@ final class RoomTransactions {
         recordSkippedHistory(room);
         Retractions retractions = timeline.searchRetractions(room);
         Reader reader = new Reader(timeline.getView(room), filter);
+        if (!reader.indexEdits()) {
+            return new Transaction();
+        }
         if (logCursors.hasOpenTransaction(room)) {
             return reader.readEvents();
         }
@@ -230,6 +235,11 @@ final class RoomTransactions {
             room = view.getRoom();
         }
 
+        /** Works for a few milliseconds at most, and returns whether the transaction may be read. */
+        boolean indexEdits() {
+            return new HeldEdits(view, room.getLength()).indexSlice();
+        }
+
         Transaction readEvents() {
             int startPosition = logCursors.getPosition(room);
             Predicate<StoredEvent> isAcknowledged = createAcknowledgedTest(startPosition);
@@ -296,16 +306,16 @@ final class RoomTransactions {
                 StoredEvent target = room.getEvent(retraction.targetPosition());
                 transaction.addIdInput(index);
                 transaction.addIdInput(target.getId());
-                if (retraction.kind().isExpiryChange() || target.getPosition() >= logCursors.getPosition(room)) {
+                if (retraction.kind().isExpiryChange()
+                        || retraction.kind() == Retractions.Kind.RESTORATION
+                        || target.getPosition() >= logCursors.getPosition(room)) {
                     return;
                 }
                 if (!retraction.kind().removesTarget()) {
                     addEvent(target);
-                } else if (!view.isShownInFull(target.getPosition()) && filter.test(target, target.getLocalBody())) {
-                    transaction.addEvent(
-                            room.getId(),
-                            EventRenderer.renderRetraction(target, room.getEvent(retraction.causePosition()))
-                                    .json());
+                } else if (!view.isShownInFull(target.getPosition())) {
+                    addRetraction(retraction);
+                    retractEdits(retraction, logCursors.getPosition(room));
                 }
             });
             return transaction.setAcknowledgement(() -> {
@@ -330,17 +340,28 @@ final class RoomTransactions {
             }
         }
 
-        /** The service may hold the target of {@code event}, if that is a redaction. */
-        private void replaceExpiredRedaction(StoredEvent event) {
+        private void addRetraction(Retractions.Retraction retraction) {
+            StoredEvent target = room.getEvent(retraction.targetPosition());
+            if (filter.test(target, target.getLocalBody())) {
+                transaction.addEvent(
+                        room.getId(),
+                        EventRenderer.renderRetraction(target, room.getEvent(retraction.causePosition()))
+                                .json());
+            }
+        }
+
+        /** Adds a synthetic redaction for each edit below {@code endPosition} that is removed with the target of {@code removal}. */
+        private void retractEdits(Retractions.Retraction removal, int endPosition) {
+            new HeldEdits(view, endPosition).listRetractions(removal).forEach(this::addRetraction);
+        }
+
+        /** Returns null unless {@code event} is a redaction that takes effect. */
+        private Retractions.@Nullable Retraction findRemoval(StoredEvent event) {
             ShownEvent shown = event.isAccepted() && event.getType().equals(EventTypes.REDACTION)
                     ? view.showEvent(event.getPosition(), view.createDependencies())
                     : null;
             StoredEvent target = shown == null ? null : view.getRedactions().findTarget(event);
-            if (target != null && filter.test(target, target.getLocalBody())) {
-                transaction.addEvent(
-                        room.getId(),
-                        EventRenderer.renderRetraction(target, event).json());
-            }
+            return target == null ? null : new Retractions.Retraction(target.getPosition(), event.getPosition());
         }
 
         private boolean isAcknowledgedInvite(StoredEvent event) {
@@ -353,10 +374,19 @@ final class RoomTransactions {
         }
 
         private void addEvent(StoredEvent event) {
-            if (view.getExpiredEvents().containsEvent(event)) {
-                replaceExpiredRedaction(event);
-                return;
+            Retractions.Retraction removal = findRemoval(event);
+            if (!view.getExpiredEvents().containsEvent(event)) {
+                addUnexpiredEvent(event);
+            } else if (removal != null) {
+                // The service may hold the target of an expired redaction.
+                addRetraction(removal);
             }
+            if (removal != null) {
+                retractEdits(removal, event.getPosition());
+            }
+        }
+
+        private void addUnexpiredEvent(StoredEvent event) {
             if (isAcknowledgedInvite(event)) {
                 return;
             }

@@ -91,6 +91,7 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, int gapE
         // A cursor beyond the cause has read this entry before, and reads the list again after a rejoin.
         return !retraction.kind().removesTarget()
                 && retraction.kind() != Retractions.Kind.EXPIRY
+                && retraction.kind() != Retractions.Kind.RESTORATION
                 && retraction.targetPosition() < position
                 && position <= retraction.causePosition() + 1;
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param chunks the rest of the timeline, in log order
  * @param trailingEvents the events that follow the timeline's range of the log
  * @param isWindow whether the timeline is the end of the history order, and not a page of the log
+ * @param needsReload whether the client must discard its timeline, because it may hold an event whose redaction was canceled
  * @param endPosition the client has the log below this position afterwards
  */
 record RoomDelta(
@@ -26,6 +27,7 @@ record RoomDelta(
         List<RenderedEvent> trailingEvents,
         boolean isWindow,
         boolean isLimited,
+        boolean needsReload,
         HistoryToken previousBatch,
         int endPosition,
         List<byte[]> accountData,
@@ -52,7 +54,10 @@ record RoomDelta(
     /** Writes {@code limited}, {@code prev_batch} and the array {@code name}. */
     void writeTimeline(String name, SyncOutput syncOutput) {
         JsonOutput output = syncOutput.getJson();
-        output.writeBoolean("limited", isLimited)
+        if (needsReload && !isLimited) {
+            output.writeBoolean("org.dunmore.weft.contiguous", true);
+        }
+        output.writeBoolean("limited", isLimited || needsReload)
                 .writeString("prev_batch", previousBatch.formatToken(reader))
                 .beginArray(name);
         int index = 0;

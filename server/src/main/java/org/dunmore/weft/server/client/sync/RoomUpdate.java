@@ -13,6 +13,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.HeldEdits;
 import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.Retractions;
@@ -66,6 +67,7 @@ final class RoomUpdate {
     private @Nullable UnreadCount unread;
     private boolean isWindow;
     private boolean limited;
+    private boolean needsReload;
 
     /** Whether the cursor passes an event outside a former member's readable range. */
     private boolean omitsUnreadableEvent;
@@ -327,6 +329,7 @@ final class RoomUpdate {
     boolean isEmpty() {
         return !isWindow
                 && !limited
+                && !needsReload
                 && !unreadChanged
                 && timeline.isEmpty()
                 && chunks.isEmpty()
@@ -346,6 +349,7 @@ final class RoomUpdate {
                 trailingEvents,
                 isWindow,
                 limited,
+                needsReload,
                 previousBatch,
                 cursor.position(),
                 accountData,
@@ -470,6 +474,11 @@ final class RoomUpdate {
             if (retraction.kind().isExpiryChange()) {
                 unreadChanged |= since.position() > 0;
                 limited |= since.hasPassedLiftedEvent(retraction);
+            } else if (retraction.kind() == Retractions.Kind.RESTORATION) {
+                usedBytes += RETRACTION_BYTES;
+                if (position < getHeldEndPosition(since) && reader.view().isShownInFull(position)) {
+                    restoreEvent(position);
+                }
             } else if (retraction.kind().removesTarget()) {
                 usedBytes += RETRACTION_BYTES;
                 if (position < getHeldEndPosition(since)) {
@@ -492,6 +501,15 @@ final class RoomUpdate {
             }
         }
         return index;
+    }
+
+    /** Matrix has no event that undoes a redaction, so the client must load the event at {@code position} again. */
+    private void restoreEvent(int position) {
+        state.repeatEvent(position);
+        if (reader.access().canSee(position)) {
+            unreadChanged = true;
+            needsReload = !options.hasGaplessFlag();
+        }
     }
 
     /** Adds an event that the cursor passed while it was void, and returns the number of bytes that were read. */
@@ -525,9 +543,9 @@ final class RoomUpdate {
 
     /** Adds the synthetic redactions of the edits of the target of {@code retraction}, and returns their number. */
     private int addEditRetractions(Retractions.Retraction retraction, HeldEdits edits) {
-        List<Integer> positions = edits.listPositions(room.getEvent(retraction.targetPosition()));
-        positions.forEach(position -> addRetraction(new Retractions.Retraction(position, position, retraction.kind())));
-        return positions.size();
+        List<Retractions.Retraction> editRetractions = edits.listRetractions(retraction);
+        editRetractions.forEach(this::addRetraction);
+        return editRetractions.size();
     }
 
     /** Returns the position from which on a client with the cursor {@code since} holds no event. */

@@ -270,6 +270,15 @@ final class StateUpdate {
         return winner != null && reader.getShownPosition(winner) == position;
     }
 
+    /** Repeats the event at {@code position}, if the state contains it. */
+    void repeatEvent(int position) {
+        if (containsEvent(position)) {
+            StoredEvent event = room.getEvent(position);
+            addEvent(requireNonNull(target.get(
+                    event.getType(), requireNonNull(event.getPackedBody().stateKey()))));
+        }
+    }
+
     /** Puts {@code event} last among the rendered events. */
     void appendEvent(RenderedEvent event) {
         renderedEvents.removeIf(

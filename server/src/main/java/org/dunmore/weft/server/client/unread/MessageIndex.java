@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.StateKey;
@@ -59,6 +61,11 @@ public final class MessageIndex {
     private long sealHash;
     private int invalidationCount;
 
+    /** The redactions that {@link #redactedMessages} has received while its restored count was {@link #restoredCount}. */
+    private final IntSet recordedRedactionPositions = new IntOpenHashSet(0);
+
+    private int restoredCount;
+
     public MessageIndex(KeyValueStore store, SizedCache<MessageBlock> cache, RoomView view, String serverName) {
         this.store = store;
         this.cache = cache;
@@ -67,7 +74,19 @@ public final class MessageIndex {
         room = view.getRoom();
         names = new LocalNames(room, serverName);
         redactedMessages = new RedactedMessages(store, view);
+        view.setRedactionListener(this::handleShownRedaction);
         returnedMessages = new ReturnedMessages(store, view);
+    }
+
+    /** Records each redaction once, so that a repeated read writes nothing. */
+    private void handleShownRedaction(StoredEvent target, StoredEvent redaction) {
+        if (restoredCount != redactedMessages.getRestoredCount()) {
+            restoredCount = redactedMessages.getRestoredCount();
+            recordedRedactionPositions.clear();
+        }
+        if (recordedRedactionPositions.add(redaction.getPosition())) {
+            redactedMessages.addMessage(target, redaction);
+        }
     }
 
     /** Returns a cache for the blocks of all rooms. */
@@ -283,8 +302,6 @@ public final class MessageIndex {
             block.messages.set(block.length, isMessage || outcome != PushRules.Outcome.NONE);
             block.notices.set(block.length, isMessage && outcome == PushRules.Outcome.NONE);
             mentions.forEach((int mention) -> block.mentions.addAll(IntList.of(block.length, mention)));
-        } else {
-            redactedMessages.addMessage(event, shown.redaction());
         }
         rootPosition = isMessage ? rootPosition : findRelatedThreadRoot(body);
         if (rootPosition != ReadMarker.MAIN_TIMELINE) {

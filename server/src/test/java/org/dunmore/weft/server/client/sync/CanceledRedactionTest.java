@@ -21,7 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No later or competing state event approves a redaction that a concurrent change has canceled. Bob is a moderator. */
 @ParameterizedClass
@@ -83,18 +82,60 @@ class CanceledRedactionTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a limited timeline undoes a redaction, and a client that is not far behind is promised none",
-            withExceptions = AssertionError.class)
     void clientWithAPartialViewReloadsAMessageWhoseRedactionIsCanceled() {
         bob.redactEvent(room, target);
-        SyncClient client =
-                new SyncClient(carol, room, "&filter=" + TestUser.encodeFilter("{'room':{'timeline':{'limit':100}}}"));
+        SyncClient client = new SyncClient(carol, room, TestUser.encodeFilter("{'room':{'timeline':{'limit':100}}}"));
         int limitedCount = client.limitedCount;
         setLevels(creator, 0, 0);
         healServers();
         client.catchUp();
         assertThat(client.limitedCount).isGreaterThan(limitedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clientReloadsOnceAndMissesNoEvent(boolean restarts) {
+        SyncClient client = new SyncClient(carol, room);
+        SyncClient gaplessClient = new SyncClient(
+                carol, room, TestUser.encodeFilter("{'room':{'timeline':{'org.dunmore.weft.gapless':true}}}"));
+        int limitedCount = client.limitedCount;
+        bob.redactEvent(room, target);
+        client.catchUp();
+        gaplessClient.catchUp();
+        if (restarts) {
+            east.restartServer(east.store);
+        }
+        setLevels(creator, 0, 0);
+        creator.sendText(room, "later");
+        healServers();
+        client.syncOnce();
+
+        assertThat(client.lastRoom.at("/timeline/org.dunmore.weft.contiguous").booleanValue(false))
+                .isTrue();
+        client.catchUp();
+        gaplessClient.catchUp();
+        assertThat(TestUser.listIds(client.timeline)).isEqualTo(TestUser.listIds(gaplessClient.timeline));
+        setLevels(carol, 0, 10);
+        client.catchUp();
+        assertThat(client.limitedCount).isEqualTo(limitedCount + 1);
+        assertThat(gaplessClient.limitedCount).isEqualTo(limitedCount);
+    }
+
+    @Test
+    void clientGetsAStateEventWhoseRedactionIsCanceled() {
+        EventId topicId = creator.setState(room, "m.room.topic", "", "{'topic':'Clinic'}");
+        healServers();
+        SyncClient client = new SyncClient(carol, room);
+        bob.redactEvent(room, topicId);
+        client.catchUp();
+        assertThat(client.stateByKey.get("m.room.topic/").get("content")).isEmpty();
+
+        setLevels(creator, 0, 0);
+        healServers();
+        client.catchUp();
+
+        assertThat(client.stateByKey.get("m.room.topic/").at("/content/topic").stringValue(""))
+                .isEqualTo("Clinic");
     }
 
     @Test
