@@ -7,5 +7,5 @@
 - **Rejected.** Locking there too ends the logins of every former user whom the operator has added again, and their apps discard their keys.
 - **Fix.** One rule for every disk. An added account becomes *unconfirmed* once an account row or an own join shows an earlier holder. Its password and logins stay, but it gets 503 and no pushes until `weft user confirm` or `weft user reset-password`. The confirmation adds no grant, so it revives no replaced password.
 - **Test.** `AccountMergeTest.accountThatIsAddedOnAnEmptyDiskReadsNoLostRoomWithoutAReset`, `addedAccountReadsARoomThatReturnsWithoutTheLogOnlyAfterAConfirmation`, `confirmationRevivesNoReplacedPassword`.
-- **Cost.** Former users need one more command. Accounts have the fields `added` and `unconfirmed`, which 0.4.0 ignores. An invite proves no earlier holder, so a newcomer can accept a lost user's invite until that user's account or one of their joins returns.
-- **Open.** The newcomer's other rows, such as the secret storage, replace the former holder's at the merge, which precedes the operator's decision. A fix must keep both versions until then; none was tried.
+- **Cost.** Former users need one more command. Accounts have the fields `added` and `unconfirmed`, which 0.4.0 ignores.
+- **Later fixes.** The newcomer could still [accept the former holder's invite](added-account-accepts-lost-invite.md) and [replace their data](added-account-replaces-former-holders-data.md).

@@ -96,7 +96,12 @@ class ArchitectureTest {
         // The request must work in a split. Without the row, a retry creates a second room, and a join does not wait.
         tables.addAll(List.of(Table.CREATED_ROOMS, Table.REQUESTED_WITHDRAWALS));
         // The server log itself reads them.
-        tables.addAll(List.of(Table.IMPORTED_CREDENTIALS, Table.LOG_REPLICAS, Table.PREVIOUS_LOGS, Table.ROOM_SERVERS));
+        tables.addAll(List.of(
+                Table.IMPORTED_CREDENTIALS,
+                Table.LOG_REPLICAS,
+                Table.PREVIOUS_LOGS,
+                Table.ROOM_SERVERS,
+                Table.UNDO_LOG));
 
         assertThat(Table.values())
                 .filteredOn(table -> table.getKind() == Table.Kind.REPLICATED)

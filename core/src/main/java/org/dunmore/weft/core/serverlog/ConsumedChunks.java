@@ -30,7 +30,7 @@ record ConsumedChunks(KeyValueStore store) {
     RowVersion createVersion(long writerId) {
         long number = getLastNumber(writerId) + 1;
         store.put(createWriterKey(writerId), new ByteWriter().writeLong(number).toByteArray());
-        return new RowVersion(List.of(new RowVersion.Write(writerId, number)), 0, 0);
+        return new RowVersion(List.of(new RowWrite(writerId, number)), 0, 0);
     }
 
     void recordDeletion(byte[] key, RowVersion version) {

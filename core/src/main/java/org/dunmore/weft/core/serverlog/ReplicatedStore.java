@@ -65,6 +65,7 @@ public final class ReplicatedStore implements KeyValueStore {
     private final LogIndex index;
     private final WithheldRows withheldRows;
     private final ConsumedChunks consumedChunks;
+    private final UndoLog undoLog = new UndoLog(this);
     private final LongSupplier random;
     private final Map<Table, Consumer<byte[]>> listeners = new EnumMap<>(Table.class);
     private final Map<Table, Conflict.Resolver> resolvers = new EnumMap<>(Table.class);
@@ -132,7 +133,13 @@ public final class ReplicatedStore implements KeyValueStore {
     /** Returns whether the log records a deletion of the row {@code key}, as opposed to knowing nothing of it. */
     public boolean hasDeletion(byte[] key) {
         LogIndex.Entry entry = index.findEntry(key);
-        return entry != null && entry.isDeletion();
+        return entry != null && entry.isDeletion() && !undoLog.isReverted(key);
+    }
+
+    /** Returns the identity of the next write of the row {@code key} in this run. */
+    public RowWrite getNextWrite(byte[] key) {
+        LogIndex.Entry entry = index.findEntry(key);
+        return new RowWrite(getWriterId(), (entry == null ? 0 : entry.version().getDepth()) + 1);
     }
 
     /** Runs {@code writes}, which are frequent and cheap to lose, and so may reach a replica at another site late. */
@@ -182,6 +189,10 @@ public final class ReplicatedStore implements KeyValueStore {
 
     public WithheldRows getWithheldRows() {
         return withheldRows;
+    }
+
+    public UndoLog getUndoLog() {
+        return undoLog;
     }
 
     public LogCipher getCipher() {
@@ -259,21 +270,28 @@ public final class ReplicatedStore implements KeyValueStore {
             return false;
         }
         boolean authored = hasEarlierImport || (entry != null && entry.authored());
-        byte[] value = Arrays.equals(local.value(), returned.value())
-                        || (hasEarlierImport && returned.version().isImported())
-                ? local.value()
-                : isWrittenAfterLoss && !authored
-                        ? resolveConflict(table, returned, true, local)
-                        : resolveConflict(table, local, authored, returned);
+        LogRecord lost = authored ? returned : isWrittenAfterLoss ? local : null;
+        byte[] value;
+        if (lost != null && undoLog.recordLostValue(key, lost.value())) {
+            value = lost.value();
+        } else if (Arrays.equals(local.value(), returned.value())
+                || (hasEarlierImport && returned.version().isImported())) {
+            value = local.value();
+        } else {
+            value = isWrittenAfterLoss && !authored
+                    ? resolveConflict(table, returned, true, local)
+                    : resolveConflict(table, local, authored, returned);
+        }
         return replaceRecord(
                 createMergedRecord(key, version, returned.version(), value), authored || isWrittenAfterLoss);
     }
 
     private byte @Nullable [] resolveConflict(Table table, LogRecord local, boolean authored, LogRecord returned) {
-        Conflict conflict =
-                authored || local.version().getDepth() > returned.version().getDepth()
-                        ? new Conflict(local.key(), local.value(), returned.value(), authored)
-                        : new Conflict(local.key(), returned.value(), local.value(), false);
+        Conflict conflict = authored
+                        || local.version().getDepth() > returned.version().getDepth()
+                ? new Conflict(
+                        local.key(), local.value(), returned.value(), authored, returned.version()::containsWrite)
+                : new Conflict(local.key(), returned.value(), local.value(), false, local.version()::containsWrite);
         return resolvers.getOrDefault(table, Conflict::preferred).resolveConflict(conflict);
     }
 
@@ -292,9 +310,19 @@ public final class ReplicatedStore implements KeyValueStore {
         boolean changed = !Arrays.equals(store.get(record.key()), record.value());
         applyRecord(record, authored);
         if (changed) {
-            listeners.getOrDefault(findReplicatedTable(record.key()), _ -> {}).accept(record.key());
+            notifyListeners(record.key());
         }
         return changed;
+    }
+
+    /** Writes {@code value} for the {@link UndoLog}, and reports the row as a returned one. */
+    void revertRow(byte[] key, byte @Nullable [] value) {
+        writeRow(key, value);
+        notifyListeners(key);
+    }
+
+    private void notifyListeners(byte[] key) {
+        listeners.getOrDefault(findReplicatedTable(key), _ -> {}).accept(key);
     }
 
     private void applyRecord(LogRecord record, boolean authored) {
@@ -328,6 +356,7 @@ public final class ReplicatedStore implements KeyValueStore {
             throw new IllegalArgumentException("row of " + findReplicatedTable(key) + " has " + record.getRowBytes()
                     + " bytes; the limit is " + LogRecord.MAX_ROW_BYTES);
         }
+        undoLog.recordWrite(key);
         applyRecord(record, true);
     }
 

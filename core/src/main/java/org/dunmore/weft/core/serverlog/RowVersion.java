@@ -15,7 +15,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
  * @param importRank orders the imports, which gave versions to rows that had no record. A write inherits it
  * @param importDigest the hash of the imported value from which this version descends, or 0 if there is none
  */
-record RowVersion(List<Write> writes, int importRank, long importDigest) {
+record RowVersion(List<RowWrite> writes, int importRank, long importDigest) {
     static final int MAX_WRITER_COUNT = 16;
 
     /** The version of an absent row, or of one whose record was damaged. Any other version replaces it. */
@@ -27,17 +27,15 @@ record RowVersion(List<Write> writes, int importRank, long importDigest) {
     /** The version of a row that an intact store held when its table became replicated. */
     static final RowVersion UPGRADED = new RowVersion(List.of(), 2, 0);
 
-    record Write(long writerId, long counter) {}
-
     static RowVersion read(ByteReader reader) {
-        List<Write> writes =
-                reader.readList(MAX_WRITER_COUNT, "writer count", in -> new Write(in.readLong(), in.readVarlong()));
+        List<RowWrite> writes =
+                reader.readList(MAX_WRITER_COUNT, "writer count", in -> new RowWrite(in.readLong(), in.readVarlong()));
         int importRank = reader.readVarint();
         return new RowVersion(writes, importRank, importRank == 0 ? 0 : reader.readLong());
     }
 
     ByteWriter write(ByteWriter writer) {
-        writer.writeList(writes, (write, out) -> out.writeLong(write.writerId).writeVarint(write.counter))
+        writer.writeList(writes, (write, out) -> out.writeLong(write.writerId()).writeVarint(write.counter()))
                 .writeVarint(importRank);
         return importRank == 0 ? writer : writer.writeLong(importDigest);
     }
@@ -53,7 +51,7 @@ record RowVersion(List<Write> writes, int importRank, long importDigest) {
 
     /** Returns the length of the longest sequence of writes that led to this version. */
     long getDepth() {
-        return isImported() ? 0 : writes.getFirst().counter;
+        return isImported() ? 0 : writes.getFirst().counter();
     }
 
     /** Returns whether this version replaces {@code other}. Two different versions are concurrent if neither does. */
@@ -62,23 +60,27 @@ record RowVersion(List<Write> writes, int importRank, long importDigest) {
             return importRank > other.importRank
                     || (!isImported() && importRank == other.importRank && !hasOtherImport(other));
         }
-        Write last = other.writes.getFirst();
-        boolean truncated = writes.size() == MAX_WRITER_COUNT && writes.getLast().counter > last.counter;
-        return getDepth() > last.counter
-                && (truncated
-                        || writes.stream()
-                                .anyMatch(write -> write.writerId == last.writerId && write.counter >= last.counter));
+        RowWrite last = other.writes.getFirst();
+        boolean truncated =
+                writes.size() == MAX_WRITER_COUNT && writes.getLast().counter() > last.counter();
+        return getDepth() > last.counter() && (truncated || containsWrite(last));
+    }
+
+    /** Returns whether this version is known to descend from {@code earlier}. */
+    boolean containsWrite(RowWrite earlier) {
+        return writes.stream()
+                .anyMatch(write -> write.writerId() == earlier.writerId() && write.counter() >= earlier.counter());
     }
 
     /** Returns the version of a write by {@code writerId} that replaces this version and {@code other}. */
     RowVersion createSuccessor(RowVersion other, long writerId) {
         Set<Long> writerIds = new HashSet<>();
-        Write next = new Write(writerId, Math.max(getDepth(), other.getDepth()) + 1);
+        RowWrite next = new RowWrite(writerId, Math.max(getDepth(), other.getDepth()) + 1);
         return new RowVersion(
                 Stream.of(List.of(next), writes, other.writes)
                         .flatMap(List::stream)
-                        .sorted(Comparator.comparingLong(Write::counter).reversed())
-                        .filter(write -> writerIds.add(write.writerId))
+                        .sorted(Comparator.comparingLong(RowWrite::counter).reversed())
+                        .filter(write -> writerIds.add(write.writerId()))
                         .limit(MAX_WRITER_COUNT)
                         .toList(),
                 importRank == other.importRank && hasOtherImport(other)

@@ -167,6 +167,10 @@ public enum Table {
     REGISTRATION_TOKEN_AGES(0xAE, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     UNVERIFIED_ACCOUNTS(0xAF, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
 
+    // Accounts that were added while a lost one could return: 0x08-0x09
+    PROVISIONAL_ACCOUNTS(0x08, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
+    UNDO_LOG(0x09, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
+
     // Deletions that the server log does not hold: 0xFC-0xFD
     EXPIRED_DELETIONS(0xFC, Kind.PRIMARY, Restore.SERVER_LOG, RoomDeletion.KEEP),
     /** It describes this disk's queues, so {@code LogRepair} corrects it if they are damaged, and no other disk gets it. */

@@ -40,7 +40,7 @@ public interface RecoveryGate {
     /** Records a client's event. Its room stays ready from then on, as in any split. */
     void recordAuthoredEvent(Room room, StoredEvent event);
 
-    /** Returns whether a client wrote the state event at {@code position} since the start, and so after any lost event. */
+    /** Returns whether a client wrote the state event at {@code position} since the start, or as a create event since the latest loss, and so after any lost event. */
     boolean isAuthoredSinceStart(Room room, int position);
 
     /** Lets other servers keep the fact that the request {@code transaction} created {@code event}. */

@@ -129,7 +129,7 @@ public final class RoomRecovery implements RecoveryGate {
     private final Set<Peer> peersWithoutDirectory = new LinkedHashSet<>();
 
     private final List<Waiter> waiters = new ArrayList<>();
-    private final AuthoredEvents authoredEvents = new AuthoredEvents();
+    private final AuthoredEvents authoredEvents;
 
     private @Nullable DataLoss dataLoss;
     private @Nullable SalvageImporter salvageImporter;
@@ -169,6 +169,7 @@ public final class RoomRecovery implements RecoveryGate {
         dataLoss = DataLoss.readFrom(context.store());
         recovering = dataLoss != null;
         uncomparedPeers = new UncomparedPeers(context, network);
+        authoredEvents = new AuthoredEvents(context.store(), uncomparedPeers);
         if (recovering && !uncomparedPeers.isActive()) {
             uncomparedPeers.startComparison();
         }
@@ -709,6 +710,7 @@ public final class RoomRecovery implements RecoveryGate {
         }
         if (!recovering && !hasUncomparedPeer() && !serverLogIncomplete.getAsBoolean()) {
             uncomparedPeers.finishComparison();
+            authoredEvents.deleteCreations();
         }
     }
 

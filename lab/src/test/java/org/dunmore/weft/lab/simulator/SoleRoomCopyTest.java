@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The events that no other server holds are in the server log. */
 class SoleRoomCopyTest {
@@ -63,9 +62,6 @@ class SoleRoomCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the memory records that a room was created after the data loss",
-            withExceptions = AssertionError.class)
     void roomThatIsCreatedAfterAWipeIsNotRecoveringAfterARestart() {
         Fixture fixture = Fixture.createFixture(simulation, 1);
         simulation.runFor(30_000);

@@ -77,6 +77,8 @@ class DataLossParityTest extends FederationFixture {
             Table.RETENTION,
             Table.FIRST_DESCRIPTORS,
             Table.UNVERIFIED_ACCOUNTS,
+            Table.PROVISIONAL_ACCOUNTS,
+            Table.UNDO_LOG,
             // PopulatedServer lacks their use cases.
             Table.SERVICE_ALIAS_CHANGES,
             Table.MISSING_ROOM_VERSIONS,

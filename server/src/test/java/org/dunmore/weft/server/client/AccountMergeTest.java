@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server is restored in a split, and the records of its lost disk return at the heal. */
 class AccountMergeTest {
@@ -172,13 +171,11 @@ class AccountMergeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an invite does not show whether it precedes the account, or its user ID had a holder",
-            withExceptions = AssertionError.class)
     void addedAccountAcceptsNoInviteOfALostAccountThatHasNotReturned() {
         ApiFixture remote = new ApiFixture("hq.test");
         String roomId = remote.registerUser("chief").createRoom("{'invite':['@nurse:camp.test']}");
         restored = new ApiFixture(lost, new MemoryStore());
+        restored.gateway.logVerified = false;
         ApiFixture.runOnLoop(() -> restored.gateway.mayLackRows = true);
         createUser(restored, SPLIT_PASSWORD);
         User newcomer = getUser(restored, logIn(restored, SPLIT_PASSWORD));
@@ -189,13 +186,11 @@ class AccountMergeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the other rows are merged before the operator says who holds the account",
-            withExceptions = AssertionError.class)
     void addedAccountOfAnotherPersonReplacesNoAccountDataOfTheFormerHolder() {
         String path = "/user/@nurse:camp.test/account_data/m.secret_storage.default_key";
         getUser(lost, oldToken).put(path, "{'key':'former'}").assertOk();
         restored = new ApiFixture(lost, new MemoryStore());
+        restored.gateway.logVerified = false;
         createUser(restored, SPLIT_PASSWORD);
         getUser(restored, logIn(restored, SPLIT_PASSWORD))
                 .put(path, "{'key':'newcomer'}")

@@ -118,10 +118,6 @@ class LostSettingsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a rollback looks like a restart, so the edits of the snapshot count as later than the lost version",
-            withExceptions = AssertionError.class)
     void rollbackToAnUnfinishedRecoveryReturnsNoSettingToTheSnapshotsValue() {
         String tagsPath = "/user/" + amal.id + "/rooms/" + roomId + "/tags";
         ApiFixture recovering = restoreBackup();

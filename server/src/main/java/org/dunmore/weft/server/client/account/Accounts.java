@@ -55,6 +55,7 @@ public final class Accounts {
     private final Set<String> lockedUserIds = new TreeSet<>();
     private final Set<String> temporaryPasswordUserIds = new TreeSet<>();
     private final UnverifiedAccounts unverifiedAccounts;
+    private final ProvisionalAccounts provisionalAccounts;
 
     private Runnable deactivationListener = () -> {};
 
@@ -64,6 +65,8 @@ public final class Accounts {
         accounts = new ReplicatedTable(context, Table.ACCOUNTS);
         hasher = new PasswordHasher(context.eventLoop());
         unverifiedAccounts = new UnverifiedAccounts(context);
+        provisionalAccounts =
+                new ProvisionalAccounts(context, userId -> getAccount(userId).has(AccountMerge.UNCONFIRMED));
         accounts.addSubstitutes((key, account) -> account.put("user_id", key[0]).put(AccountMerge.LOCKED, true));
         // The sender of a service has no row until it needs one, so that an empty disk writes none over a lost one.
         listServices()
@@ -135,6 +138,7 @@ public final class Accounts {
                 account.put(AccountMerge.UNCONFIRMED, true);
             }
             insertUser(account, isTemporary ? passwordHash.put(TEMPORARY, true) : passwordHash);
+            provisionalAccounts.recordCreation(userId);
             if (context.gateway().getRecovery().isLossSuspected()) {
                 unverifiedAccounts.recordRegistration(userId);
             }
@@ -163,7 +167,12 @@ public final class Accounts {
             storeAccount(getAccount(userId).without(List.of(AccountMerge.ADDED, AccountMerge.UNCONFIRMED)), null);
         }
         unverifiedAccounts.removeUser(userId);
+        provisionalAccounts.commitWrites(userId);
         return userId;
+    }
+
+    public ProvisionalAccounts getProvisionalAccounts() {
+        return provisionalAccounts;
     }
 
     /** Throws what {@link #createUser} would for these values, unless the cause is an existing account. Returns the user ID. */
@@ -178,7 +187,10 @@ public final class Accounts {
         return temporaryPasswordUserIds.contains(userId);
     }
 
-    /** Sets a password for the operator, ends a lock, and logs out all devices of the user. It works on a full disk. */
+    /**
+     * Sets a password for the operator, ends a lock, and logs out all devices of the user. An unconfirmed account goes to
+     * its former holder, with that holder's data. It works on a full disk.
+     */
     public CompletableFuture<Void> resetPassword(String localpart, String password) {
         return activateUser(getExistingUserId(localpart), AccountState.ACTIVE, password);
     }
@@ -194,6 +206,11 @@ public final class Accounts {
             AccountState state = AccountState.readFrom(account);
             if (state != expectedState) {
                 throw state.createError(userId);
+            }
+            if (account.has(AccountMerge.UNCONFIRMED)) {
+                provisionalAccounts.revertWrites(userId);
+            } else {
+                provisionalAccounts.commitWrites(userId);
             }
             storeAccount(AccountMerge.addGrant(account, devices.getLogId()), passwordHash);
             unverifiedAccounts.removeUser(userId);

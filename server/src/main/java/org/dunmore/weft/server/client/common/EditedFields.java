@@ -1,14 +1,19 @@
 package org.dunmore.weft.server.client.common;
 
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.serverlog.Conflict;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
+import org.dunmore.weft.core.serverlog.RowWrite;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
@@ -18,6 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The fields that this disk has changed in the rows of one replicated table while a later version of those rows could still
  * return. A merge applies only these changes to the returned version, so that one setting does not discard the lost others.
+ * Each edit names its write, because the returned version can descend from it if this disk is a snapshot.
  */
 public final class EditedFields {
     /** The latest edits that are kept for a row. No row has more fields in practice. */
@@ -32,11 +38,13 @@ public final class EditedFields {
     private static final byte[] KEY_PREFIX = Table.DATA_LOSS.createKey(5);
 
     private final KeyValueStore store;
+    private final ReplicatedStore replicatedStore;
     private final ServerLogGate serverLog;
     private final JsonTable rows;
 
     public EditedFields(ServerContext context, Table table) {
         store = context.store();
+        replicatedStore = context.gateway().getReplicatedStore();
         serverLog = context.gateway().getServerLog();
         rows = new JsonTable(store, table);
         serverLog.addCompletionListener(() -> {
@@ -49,6 +57,11 @@ public final class EditedFields {
     /** Deletes the edits of a backup, which precede the loss that its restore repairs. */
     public static void deleteEdits(KeyValueStore restored) {
         restored.listKeys(KEY_PREFIX).forEach(restored::delete);
+    }
+
+    /** Deletes the edits of the rows whose keys start with {@code rowKeyPrefix}. */
+    public static void deleteEdits(KeyValueStore store, byte[] rowKeyPrefix) {
+        store.listKeys(addKeyPrefix(rowKeyPrefix)).forEach(store::delete);
     }
 
     /** Copies the edits of the data that a restore replaces, whose rows it keeps. */
@@ -67,27 +80,31 @@ public final class EditedFields {
                 .toList();
     }
 
-    /** Records that a user has set or deleted the fields {@code names} of the row {@code key}, even if to their present values. */
+    /** Records that a user has set or deleted the fields {@code names} of the row {@code key}, even if to their present values. Call it before the row's write. */
     public void recordEdits(Collection<String> names, String... key) {
         if (serverLog.mayRowsReturn()) {
-            SequencedSet<Integer> hashes = readHashes(key);
-            names.forEach(name -> hashes.addLast(name.hashCode()));
+            SequencedMap<Integer, RowWrite> writesByHash = readEdits(key);
+            RowWrite nextWrite = replicatedStore.getNextWrite(rows.encodeKey(key));
+            names.forEach(name -> writesByHash.putLast(name.hashCode(), nextWrite));
+            while (writesByHash.size() > MAX_FIELD_COUNT) {
+                writesByHash.pollFirstEntry();
+            }
             ByteWriter value = new ByteWriter();
-            hashes.reversed().stream()
-                    .limit(MAX_FIELD_COUNT)
-                    .toList()
-                    .reversed()
-                    .forEach(value::writeInt);
+            writesByHash.forEach((hash, write) ->
+                    value.writeInt(hash).writeLong(write.writerId()).writeVarint(write.counter()));
             store.put(createKey(key), value.toByteArray());
         }
     }
 
     /**
-     * Returns the fields of {@code other} with the edits of {@code preferred}, whose new fields come first. Without recorded
+     * Returns the fields of {@code other} with the edits of {@code preferred} that it lacks, whose new fields come first. Without recorded
      * edits, as after an undetected rollback, each field of {@code preferred} counts as edited, and none as deleted.
      */
-    public ObjectNode mergeFields(ObjectNode preferred, ObjectNode other, String... key) {
-        SequencedSet<Integer> hashes = readHashes(key);
+    public ObjectNode mergeFields(ObjectNode preferred, ObjectNode other, Conflict conflict) {
+        String[] key = JsonTable.decodeKey(conflict.key());
+        Map<Integer, RowWrite> writesByHash = readEdits(key);
+        writesByHash.values().removeIf(conflict.precedesOther());
+        Set<Integer> hashes = writesByHash.keySet();
         Predicate<String> isEdited = hasEdits(key) ? name -> hashes.contains(name.hashCode()) : preferred::has;
         // A client that has sent a field of the lost version knew that version, and so has removed its other fields.
         boolean replacesOther = hashes.contains(WHOLE_VALUE.hashCode())
@@ -110,19 +127,20 @@ public final class EditedFields {
         return merged;
     }
 
-    private SequencedSet<Integer> readHashes(String... key) {
-        SequencedSet<Integer> hashes = new LinkedHashSet<>();
+    private SequencedMap<Integer, RowWrite> readEdits(String... key) {
+        SequencedMap<Integer, RowWrite> writesByHash = new LinkedHashMap<>();
         ByteReader in = new ByteReader(Objects.requireNonNullElse(store.get(createKey(key)), new byte[0]));
         while (in.getRemaining() > 0) {
-            hashes.add(in.readInt());
+            writesByHash.put(in.readInt(), new RowWrite(in.readLong(), in.readVarlong()));
         }
-        return hashes;
+        return writesByHash;
     }
 
     private byte[] createKey(String... key) {
-        return new ByteWriter()
-                .writeBytes(KEY_PREFIX)
-                .writeBytes(rows.encodeKey(key))
-                .toByteArray();
+        return addKeyPrefix(rows.encodeKey(key));
+    }
+
+    private static byte[] addKeyPrefix(byte[] rowKey) {
+        return new ByteWriter().writeBytes(KEY_PREFIX).writeBytes(rowKey).toByteArray();
     }
 }

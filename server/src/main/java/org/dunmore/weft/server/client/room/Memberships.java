@@ -15,12 +15,14 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.RoomMoves;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.keys.EncryptionPolicy;
@@ -131,6 +133,7 @@ public final class Memberships {
             throw MatrixException.createForbiddenError(
                     "user " + userId + " has left the room or was removed; \"weft user join\" joins them again");
         }
+        accounts.getProvisionalAccounts().recordInvite(userId, room.getId());
         joinRoom(room, userId);
     }
 
@@ -161,7 +164,11 @@ public final class Memberships {
                         && !context.gateway().getRecovery().isRecovering(roomId)
                 : Declines.isDeclined(
                         context.store(), storedRoom.getCurrentState().get(EventTypes.MEMBER, userId));
-        if (hasEndedInvite || findRemoteInvite(userId, roomId).isPresent()) {
+        boolean hasRemoteInvite = findRemoteInvite(userId, roomId).isPresent();
+        if (hasRemoteInvite) {
+            requireOwnInvite(userId, roomId);
+        }
+        if (hasEndedInvite || hasRemoteInvite) {
             if (storedRoom != null) {
                 deferredLeaves.addLeave(storedRoom, userId, reason);
             }
@@ -215,16 +222,52 @@ public final class Memberships {
                     MatrixException.createForbiddenError(
                             "user " + target + " has declined the invite, and the join rule requires a new one"));
         }
+        if (sender.equals(target) && usesInvite(room, target, content)) {
+            requireOwnInvite(target, room.getId());
+        }
         StoredEvent event;
         try {
             event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
         } catch (UnauthorizedException e) {
             throw sender.equals(target) ? createInviteError(room, target, e) : e;
         }
+        recordInvite(room, event.getBody());
         if (sender.equals(target) && !RoomAccess.isJoined(room, target)) {
             pendingJoins.recordLeave(target, room.getId());
         }
         return event;
+    }
+
+    /** Returns whether the user's own member event with {@code content} ends an invite, or has no other right than that. */
+    private boolean usesInvite(Room room, String userId, ObjectNode content) {
+        if (room.getCurrentState().getMembership(userId) != Membership.INVITE) {
+            return false;
+        }
+        Room predecessor = findClaimedPredecessor(room);
+        return Membership.parse(content.path("membership").stringValue("")) != Membership.JOIN
+                || !(room.getCurrentState().getJoinRule().equals("public")
+                        || (predecessor != null && RoomAccess.isJoined(predecessor, userId)));
+    }
+
+    /** Throws a 503 if the invite of {@code userId} to {@code roomId} may be for a lost account with that ID. */
+    private void requireOwnInvite(String userId, RoomId roomId) {
+        if (accounts.canBeMember(userId)
+                && accounts.getProvisionalAccounts().mayBeInviteOfFormerHolder(userId, roomId)) {
+            throw ClientErrors.createCatchingUpError(
+                    "this invite may be for an account that a data loss has removed; retry later, or ask the server's"
+                            + " operator to run \"weft user join\"");
+        }
+    }
+
+    /** An invite that this server has just authored follows its user's account, unless it copies an earlier one. */
+    private void recordInvite(Room room, EventBody body) {
+        if (body.type().equals(EventTypes.MEMBER) && body.stateKey() != null) {
+            ObjectNode content = Contents.parseContent(body);
+            if (Membership.parse(content.path("membership").stringValue("")) == Membership.INVITE
+                    && !content.has(CopyMark.PROPERTY)) {
+                accounts.getProvisionalAccounts().recordInvite(body.stateKey(), room.getId());
+            }
+        }
     }
 
     /** Returns {@code refusal}, or a retryable error if an invite that would authorize the user is on its way. */
@@ -247,6 +290,7 @@ public final class Memberships {
     /** Appends a planned event of a new room, which may be the creator's join. */
     void appendInitialEvent(Room room, EventBody body) {
         rooms.appendEvent(room, body);
+        recordInvite(room, body);
     }
 
     /** Returns the content of a member event, with the display name of a local user who joins or is invited. */

@@ -87,7 +87,7 @@ public final class Profiles {
         String userId = JsonTable.decodeKey(conflict.key())[0];
         ObjectNode profile = JsonTable.decodeValue(preferred);
         ObjectNode otherProfile = JsonTable.decodeValue(other);
-        ObjectNode merged = edits.mergeFields(profile, otherProfile, userId);
+        ObjectNode merged = edits.mergeFields(profile, otherProfile, conflict);
         if (!merged.equals(profile)) {
             unmergedProfilesByUser.put(userId, List.of(profile, otherProfile));
         }

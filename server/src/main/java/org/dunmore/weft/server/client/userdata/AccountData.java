@@ -98,7 +98,7 @@ public final class AccountData {
         ObjectNode content = entry.withObjectProperty("content");
         ObjectNode otherContent = JsonTable.decodeValue(other).withObjectProperty("content");
         ObjectNode merged = map.replaceSettings(
-                content, edits.mergeFields(map.readSettings(content), map.readSettings(otherContent), key));
+                content, edits.mergeFields(map.readSettings(content), map.readSettings(otherContent), conflict));
         return JsonFields.serializeValue(merged).length > getMaxContentBytes(key[2])
                 ? preferred
                 : JsonFields.serializeValue(entry.set("content", merged));

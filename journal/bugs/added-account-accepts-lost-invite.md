@@ -1,0 +1,10 @@
+# An added account accepted a lost user's invite
+
+- **Found by** a review of [an earlier fix](user-add-gives-away-lost-account.md).
+- **How it showed.** After a wipe in a split, the operator added another person under a lost user's name. That user's pending invite returned before the account, and the newcomer joined the private room.
+- **Cause.** Only an account row or an own join showed a former holder. An invite does not say which holder it is for.
+- **Fix.** While an account can return, a provisional account accepts or declines only the invites that this server has authored since its creation, other than copies by an upgrade. The rest get 503. `weft user join` and `weft user confirm` decide sooner.
+- **Rejected.** Making the account unconfirmed at an invite lets any remote user stop its sends. Comparing the invite's timestamp rests on clocks.
+- **Test.** `AccountMergeTest.addedAccountAcceptsNoInviteOfALostAccountThatHasNotReturned`, and the tests of invites in `ProvisionalAccountTest`.
+- **Cost.** New invites from other servers wait too, until every server has answered or the operator acts. One replicated table, `PROVISIONAL_ACCOUNTS`.
+- **Not fixed.** `/sync` still lists the invite, with the room's name (`ProvisionalAccountTest.syncShowsNoInviteOfALostAccount`). If the lost account never returns and had joined no room, nothing shows that it existed.

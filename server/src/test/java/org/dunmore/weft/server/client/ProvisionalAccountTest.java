@@ -1,0 +1,207 @@
+package org.dunmore.weft.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.serverlog.LogIndex;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.DataLoss;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The operator adds an account on an empty disk, under the name of a lost account that has not returned. */
+class ProvisionalAccountTest {
+    private static final String USER_ID = "@nurse:camp.test";
+    private static final String DATA_PATH = "/user/" + USER_ID + "/account_data/";
+    private static final String CATCHING_UP = "ORG.DUNMORE.WEFT_CATCHING_UP";
+
+    private final ApiFixture lost = new ApiFixture("camp.test");
+    private final ApiFixture remote = new ApiFixture("hq.test");
+    private ApiFixture server;
+    private User formerHolder;
+    private User newcomer;
+
+    @BeforeEach
+    void addAccountAfterWipe() {
+        // The former holder is provisional too, so its undo log returns with its rows.
+        lost.gateway.logVerified = false;
+        formerHolder = addUser(lost, "nurse");
+        writeData(formerHolder, "former");
+        MemoryStore emptyDisk = new MemoryStore();
+        new DataLoss(DataLoss.Cause.EMPTY_DIRECTORY, 0).writeTo(emptyDisk);
+        server = new ApiFixture(lost, emptyDisk);
+        ApiFixture.runOnLoop(() -> {
+            server.gateway.logVerified = false;
+            server.gateway.mayLackRows = true;
+            server.gateway.recovery = new FinishedRecovery() {
+                @Override
+                public boolean isLossSuspected() {
+                    return true;
+                }
+            };
+        });
+        newcomer = addUser(server, "nurse");
+        writeData(newcomer, "newcomer");
+        newcomer.put(DATA_PATH + "added", "{}").assertOk();
+        ApiFixture.runOnLoop(server::restartServer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resetReturnsTheDataOfTheFormerHolder(boolean isWipedAgain) {
+        server.gateway.returnRecords(server, lost.store);
+        if (isWipedAgain) {
+            MemoryStore replicated = server.store;
+            server = new ApiFixture(lost, new MemoryStore());
+            server.gateway.returnRecords(server, replicated);
+        }
+
+        assertFormerData(resetPassword());
+    }
+
+    @Test
+    void resetBeforeTheReturnOfTheLogKeepsTheDataOfTheFormerHolder() {
+        server.pullFrom(lost, formerHolder.createRoom("{}"));
+        User owner = resetPassword();
+        owner.get(DATA_PATH + "m.secret_storage.default_key").assertError(503, CATCHING_UP);
+        owner.put("/profile/" + USER_ID + "/avatar_url", "{'avatar_url':'mxc://camp.test/a'}")
+                .assertOk();
+
+        server.gateway.returnRecords(server, lost.store);
+
+        assertFormerData(owner);
+        owner.get("/profile/" + USER_ID + "/avatar_url").assertBody("{'avatar_url':'mxc://camp.test/a'}");
+    }
+
+    @Test
+    void resetAfterALateRestoreReturnsTheDataOfTheFormerHolder() {
+        MemoryStore replaced = server.store;
+        MemoryStore backup = lost.copyStore();
+        LogIndex.clearAuthorship(backup);
+        server = new ApiFixture(lost, backup);
+        server.gateway.returnRecords(server, replaced);
+
+        assertFormerData(resetPassword());
+    }
+
+    @Test
+    void confirmationKeepsTheLaterDataAndDeletesTheUndoLog() {
+        server.gateway.returnRecords(server, lost.store);
+
+        ApiFixture.runOnLoop(() -> server.api.getAccounts().confirmHolder("nurse"));
+
+        resetPassword().get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'newcomer'}");
+        ApiFixture.runOnLoop(() -> assertThat(List.of(Table.UNDO_LOG, Table.PROVISIONAL_ACCOUNTS))
+                .allMatch(table -> server.store.listKeys(table.createKey()).isEmpty()));
+    }
+
+    @Test
+    void resetKeepsTheDataOfAnAccountWithoutAFormerHolder() {
+        resetPassword().get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'newcomer'}");
+    }
+
+    @Test
+    void returnedInviteIsNotAnsweredUntilEveryServerHasAnswered() {
+        String roomId = returnInvite();
+        String memberPath = "/rooms/" + roomId + "/state/m.room.member/" + USER_ID;
+
+        assertThat(List.of(
+                        newcomer.joinRoom(roomId),
+                        newcomer.put(memberPath, "{'membership':'join'}"),
+                        newcomer.post("/rooms/" + roomId + "/leave", "{}")))
+                .allSatisfy(reply -> reply.assertError(503, CATCHING_UP));
+        server.gateway.returnRecords(server, new MemoryStore());
+        newcomer.joinRoom(roomId).assertOk();
+    }
+
+    @Test
+    void inviteToARoomOfAnotherServerIsNotDeclined() {
+        String roomId = remote.registerUser("chief").createRoom("{}");
+        EventBody invite = new EventBody(
+                "@chief:hq.test", EventTypes.MEMBER, USER_ID, "{\"membership\":\"invite\"}".getBytes(UTF_8));
+        ApiFixture.runOnLoop(() -> server.gateway.addInvite(USER_ID, RoomId.parse(roomId), EventId.ZERO, invite));
+
+        newcomer.post("/rooms/" + roomId + "/leave", "{}").assertError(503, CATCHING_UP);
+
+        assertThat(server.gateway.getInvites(USER_ID)).hasSize(1);
+    }
+
+    @Test
+    void confirmedAccountAcceptsAReturnedInvite() {
+        String roomId = returnInvite();
+
+        ApiFixture.runOnLoop(() -> server.api.getAccounts().confirmHolder("nurse"));
+
+        newcomer.joinRoom(roomId).assertOk();
+    }
+
+    @Test
+    void invitesThatFollowTheAccountWorkAfterARestart() {
+        User doctor = addUser(server, "doctor");
+        String firstRoomId = doctor.createRoom("{'invite':['" + USER_ID + "']}");
+        String secondRoomId = doctor.createRoom("{}");
+        doctor.post("/rooms/" + secondRoomId + "/invite", "{'user_id':'" + USER_ID + "'}")
+                .assertOk();
+
+        ApiFixture.runOnLoop(server::restartServer);
+
+        newcomer.joinRoom(firstRoomId).assertOk();
+        newcomer.joinRoom(secondRoomId).assertOk();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a sync lists an invite that its user cannot answer yet",
+            withExceptions = AssertionError.class)
+    void syncShowsNoInviteOfALostAccount() {
+        String roomId = returnInvite();
+
+        assertThat(newcomer.get("/sync").assertOk().toString()).doesNotContain(roomId);
+    }
+
+    private String returnInvite() {
+        String roomId = remote.registerUser("chief").createRoom("{'invite':['" + USER_ID + "']}");
+        server.pullFrom(remote, roomId);
+        return roomId;
+    }
+
+    private static void writeData(User user, String name) {
+        user.put(DATA_PATH + "m.secret_storage.default_key", "{'key':'" + name + "'}")
+                .assertOk();
+        user.put(DATA_PATH + "m.direct", "{'@" + name + ":camp.test':[]}").assertOk();
+        user.put("/profile/" + USER_ID + "/displayname", "{'displayname':'" + name + "'}")
+                .assertOk();
+        user.post("/room_keys/version", "{'algorithm':'" + name + "','auth_data':{}}")
+                .assertOk();
+    }
+
+    private static void assertFormerData(User user) {
+        user.get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'former'}");
+        user.get(DATA_PATH + "m.direct").assertBody("{'@former:camp.test':[]}");
+        user.get(DATA_PATH + "added").assertError(404, "M_NOT_FOUND");
+        user.get("/profile/" + USER_ID + "/displayname").assertBody("{'displayname':'former'}");
+        assertThat(user.get("/room_keys/version").getString("algorithm")).isEqualTo("former");
+    }
+
+    private User resetPassword() {
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("nurse", "reset password"))
+                .join();
+        return server.toUser(server.logIn("nurse", "reset password"));
+    }
+
+    private static User addUser(ApiFixture fixture, String localpart) {
+        ApiFixture.submitToLoop(() -> fixture.api.getAccounts().createUser(localpart, "password"))
+                .join();
+        return fixture.toUser(fixture.logIn(localpart, "password"));
+    }
+}
