@@ -13,6 +13,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.Replacement;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.register.RightCheck;
@@ -31,6 +32,7 @@ public final class Redactions {
     private final Room room;
     private final Seals seals;
     private final RightRevocations revocations;
+    private final Replacements replacements;
     private final TargetFilter targets = new TargetFilter();
 
     /** Whether a redaction takes effect. */
@@ -46,6 +48,7 @@ public final class Redactions {
         this.room = room;
         this.seals = seals;
         this.revocations = revocations;
+        replacements = new Replacements(store, room);
         byte[] prefix = Table.REDACTIONS.createKey(room.getNumber());
         store.scanPrefix(prefix, (key, _) -> targets.addTarget(ByteReader.getLong(key, prefix.length)));
     }
@@ -67,13 +70,38 @@ public final class Redactions {
                 .toByteArray();
         if (store.get(key) == null) {
             store.put(key, new ByteWriter().writeInt(redaction.getPosition()).toByteArray());
-            // A point look-up of this marker costs less than a scan, and nearly every event lacks one.
-            store.put(startKey(room, targetId).toByteArray(), new byte[0]);
-            targets.addTarget(targetId.getLeadingWord());
+            markTarget(targetId);
         }
     }
 
-    /** Returns whether any redaction names {@code target}, in effect or not. */
+    /** Indexes {@code replacement}, which {@code erasureEvent} states. */
+    void addReplacement(StoredEvent erasureEvent, Replacement replacement) {
+        replacements.addReplacement(erasureEvent, replacement);
+        markTarget(replacement.originalId());
+    }
+
+    /** Marks the copies of the message {@code originalId} as targets if a redaction names it, and returns them. */
+    List<StoredEvent> markRedactedCopies(EventId originalId) {
+        int position = room.findPosition(originalId);
+        if (position < 0 || listPositions(room.getEvent(position)).isEmpty()) {
+            return List.of();
+        }
+        List<StoredEvent> copies = replacements.listCopies(room.getEvent(position));
+        copies.forEach(copy -> markTarget(copy.getId()));
+        return copies;
+    }
+
+    /** A point look-up of this marker costs less than a scan, and nearly every event lacks one. */
+    private void markTarget(EventId targetId) {
+        store.put(startKey(room, targetId).toByteArray(), new byte[0]);
+        targets.addTarget(targetId.getLeadingWord());
+    }
+
+    public Replacements getReplacements() {
+        return replacements;
+    }
+
+    /** Returns whether any redaction names {@code target} or its original, in effect or not, or a replacement names it. */
     boolean isTargeted(StoredEvent target) {
         return targets.mayContain(target) && isTargeted(target.getId());
     }
@@ -85,28 +113,42 @@ public final class Redactions {
 
     /** Returns whether a redaction of {@code target} takes effect or is suppressed. */
     static boolean hasValidRedaction(KeyValueStore store, Room room, StoredEvent target) {
-        return listPositions(store, room, target)
+        return scanPositions(store, startKey(room, target.getId()).toByteArray())
                 .intStream()
                 .anyMatch(position -> isValid(room, room.getEvent(position), target));
     }
 
-    private static IntList listPositions(KeyValueStore store, Room room, StoredEvent target) {
+    /** Returns the positions of all indexed redactions. */
+    public IntList listPositions() {
+        return scanPositions(store, Table.REDACTIONS.createKey(room.getNumber()));
+    }
+
+    /** Returns the positions of the redactions that name {@code target}, or a message that it replaces. */
+    public IntList listPositions(StoredEvent target) {
+        IntList positions = scanPositions(store, startKey(room, target.getId()).toByteArray());
+        replacements
+                .listOriginalIds(target)
+                .forEach(id ->
+                        positions.addAll(scanPositions(store, startKey(room, id).toByteArray())));
+        return positions;
+    }
+
+    private static IntList scanPositions(KeyValueStore store, byte[] keyPrefix) {
         IntList positions = new IntArrayList();
-        store.scanPrefix(
-                startKey(room, target.getId()).toByteArray(),
-                (_, value) -> value.length == 0 || positions.add(new ByteReader(value).readInt()));
+        store.scanPrefix(keyPrefix, (_, value) -> value.length == 0 || positions.add(new ByteReader(value).readInt()));
         return positions;
     }
 
     /**
-     * Returns the redaction of {@code target} that takes effect and has the least (sequence, ID), or null.
+     * Returns the redaction of {@code target} that takes effect and has the least (sequence, ID). Without one, it returns
+     * {@code target} if a copy has replaced that, or else null.
      *
      * @param suppressionListener receives the position of each redaction of {@code target} that is suppressed
      */
     @Nullable
     StoredEvent findRedaction(StoredEvent target, IntConsumer suppressionListener) {
         List<StoredEvent> applied = new ArrayList<>();
-        for (int position : listPositions(store, room, target)) {
+        for (int position : listPositions(target)) {
             StoredEvent redaction = room.getEvent(position);
             switch (computeEffect(redaction, target)) {
                 case APPLIED -> applied.add(redaction);
@@ -114,12 +156,12 @@ public final class Redactions {
                 case INVALID -> {}
             }
         }
-        return applied.stream().min(PRECEDENCE).orElse(null);
+        return applied.stream().min(PRECEDENCE).orElseGet(() -> replacements.isReplaced(target) ? target : null);
     }
 
     /** Returns whether the sender of {@code target} has redacted it, even if a seal suppresses that redaction. */
     boolean hasAuthorRedaction(StoredEvent target) {
-        for (int position : listPositions(store, room, target)) {
+        for (int position : listPositions(target)) {
             StoredEvent redaction = room.getEvent(position);
             if (isValid(room, redaction, target) && isByAuthor(redaction, target)) {
                 return true;
@@ -133,6 +175,13 @@ public final class Redactions {
         EventId targetId = Contents.findRedactedId(redaction.getBody());
         int position = targetId == null ? NO_EVENT : room.findPosition(targetId);
         return position < 0 ? null : room.getEvent(position);
+    }
+
+    /** Like {@link #findTarget}, but the latest copy of a message that was sent again. */
+    public @Nullable StoredEvent findLatestTarget(StoredEvent redaction) {
+        StoredEvent target = findTarget(redaction);
+        List<StoredEvent> copies = target == null ? List.of() : replacements.listCopies(target);
+        return copies.isEmpty() ? target : copies.getLast();
     }
 
     public Effect computeEffect(StoredEvent redaction, @Nullable StoredEvent target) {
@@ -155,7 +204,7 @@ public final class Redactions {
 
     /** Returns whether an uncontested redaction of {@code target} takes effect. */
     public boolean justifiesErasure(StoredEvent target) {
-        return listPositions(store, room, target)
+        return listPositions(target)
                 .intStream()
                 .anyMatch(position -> computeErasureEffect(room.getEvent(position), target) == Effect.APPLIED);
     }
@@ -210,7 +259,7 @@ public final class Redactions {
                 && !revocations.getPromotions().hasCanceledRedactLevel(redaction);
     }
 
-    private static ByteWriter startKey(Room room, EventId targetId) {
+    static ByteWriter startKey(Room room, EventId targetId) {
         ByteWriter key = Table.REDACTIONS.startKey().writeInt(room.getNumber());
         targetId.write(key);
         return key;

@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import java.time.Duration;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedExpiry;
 import org.dunmore.weft.core.state.StateEvent;
@@ -41,14 +42,14 @@ public final class RetentionPolicies {
 
     /** Returns whether a release that ignored {@code policy} had stored it, even if this release has imported it again since. */
     public static boolean isIgnored(KeyValueStore store, Room room, StateEvent policy) {
-        return store.get(createIgnoredKey(room, policy)) != null;
+        return store.get(createIgnoredKey(room, policy.getId())) != null;
     }
 
-    /** Returns the key of the empty row that marks {@code policy} as {@linkplain #isIgnored ignored}. */
-    public static byte[] createIgnoredKey(Room room, StateEvent policy) {
+    /** Returns the key of the empty row that marks {@code policyId} as {@linkplain #isIgnored ignored}. */
+    public static byte[] createIgnoredKey(Room room, EventId policyId) {
         ByteWriter key = Table.REPLICATED_EXPIRIES.startKey();
         room.getId().write(key);
-        policy.getId().write(key);
+        policyId.write(key);
         return key.toByteArray();
     }
 }

@@ -26,6 +26,11 @@ public final class ViewRegistry {
                 EventTypes.REDACTION, (room, event) -> getView(room).addRedaction(event));
         rooms.addRestrictionListener(room -> getView(room).handleRestrictionsChanged());
         rooms.addErasureListener((room, position, _) -> getView(room).handleErased(position));
+        rooms.addTypeListener(
+                EventTypes.ERASURE, (room, event) -> createIndexer(room).handleErasureEvent(event));
+        rooms.addTypeListener(
+                EventTypes.REDACTION, (room, event) -> createIndexer(room).handleRedaction(event));
+        rooms.addErasureListener((room, position, _) -> createIndexer(room).retractIfHidden(room.getEvent(position)));
         rooms.addTypeListener(EventTypes.HISTORY_VISIBILITY, (room, event) -> {
             if (new VisibilitySettings(store, room)
                     .addSetting(event.getPosition())
@@ -44,6 +49,10 @@ public final class ViewRegistry {
     /** Sets the callback for after a retention policy has added to a room's {@link Retractions}. */
     public void setExpiryListener(Consumer<Room> listener) {
         expiryListener = listener;
+    }
+
+    private ReplacementIndexer createIndexer(Room room) {
+        return new ReplacementIndexer(getView(room), new Replacements(store, room));
     }
 
     private void notifyExpiryChange(Room room) {

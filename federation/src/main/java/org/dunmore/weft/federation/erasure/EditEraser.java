@@ -10,6 +10,7 @@ import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RelationIndex;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -20,16 +21,18 @@ final class EditEraser implements BackgroundJobs.Job {
     private final NodeContext context;
     private final Function<Room, RoomView> views;
     private final ProofSigner signer;
+    private final ReissueReview review;
 
     /** The row of {@link Table#UNERASED_EDITS} to which {@link #cursor} belongs. */
     private byte[] currentKey = {};
 
     private RelationIndex.@Nullable Cursor cursor;
 
-    EditEraser(NodeContext context, Function<Room, RoomView> views, ProofSigner signer) {
+    EditEraser(NodeContext context, Function<Room, RoomView> views, ProofSigner signer, ReissueReview review) {
         this.context = context;
         this.views = views;
         this.signer = signer;
+        this.review = review;
     }
 
     void startErasing(BackgroundJobs jobs) {
@@ -85,7 +88,19 @@ final class EditEraser implements BackgroundJobs.Job {
 
     /** Returns whether edits of {@code original} may remain. */
     private boolean eraseNextEdits(Room room, StoredEvent original) {
+        if (EventReissuer.readCopyId(context.store(), room.getId(), original.getId()) != null) {
+            // The review first sends the last edit again, for the copy.
+            review.requestReview(room);
+            return false;
+        }
         if (cursor == null) {
+            if (!views.apply(room)
+                    .getRedactions()
+                    .getReplacements()
+                    .listOriginalIds(original)
+                    .isEmpty()) {
+                review.requestReview(room);
+            }
             HistoryOrder order = views.apply(room).getOrder();
             if (!order.indexSlice()) {
                 return true;

@@ -18,6 +18,7 @@ import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Replacement;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -115,6 +116,7 @@ public final class Eraser {
                 context, gateway, outbox, topLevelServers, timeouts, views, republisher, timers, quarantineMillis);
         context.rooms()
                 .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
+        context.rooms().addTypeListener(EventTypes.ERASURE, this::queueRedactionsOfOriginals);
         context.rooms().setImportedProofListener(republisher::addEntry);
         new ProofApplier(context, views, republisher).startApplying(jobs);
         new OperatorErasures(context.rooms(), jobs, this::eraseForOperator).startErasing(context.store());
@@ -125,9 +127,9 @@ public final class Eraser {
         new ProofPulls(context, gateway, pulls, jobs, index, announcer, receivedProofs, notices, timeouts)
                 .startPulling();
         announcer.startAnnouncing();
-        new EditEraser(context, views, signer).startErasing(jobs);
-        SupersededEvents.startErasing(
-                context, signer, new SupersededState(context, gateway, views, signer, jobs), jobs);
+        ReissueReview review = new ReissueReview(context, gateway, views, signer, jobs);
+        new EditEraser(context, views, signer, review).startErasing(jobs);
+        SupersededEvents.startErasing(context, signer, review, jobs);
         RetentionEnforcer enforcer =
                 new RetentionEnforcer(context, gateway, views, jobs, timers, signer, quarantineMillis);
         enforcer.startEnforcing();
@@ -156,12 +158,25 @@ public final class Eraser {
         return expiryPulls.fetchExpiry(roomId, connections);
     }
 
+    /** Such a redaction has left the queue if its original was erased before the copy was known. */
+    private void queueRedactionsOfOriginals(Room room, StoredEvent erasureEvent) {
+        for (Replacement replacement : Replacement.parseBody(erasureEvent.getBody())) {
+            int position = room.findPosition(replacement.originalId());
+            if (position >= 0) {
+                views.apply(room)
+                        .getRedactions()
+                        .listPositions(room.getEvent(position))
+                        .forEach((int redactionPosition) -> confirmer.addEntry(room, redactionPosition));
+            }
+        }
+    }
+
     private Stream<StoredEvent> streamQueuedRedactions(Room room) {
         return confirmer.streamEntries(room);
     }
 
     private boolean targetsOwnEvent(Room room, StoredEvent redaction) {
-        StoredEvent target = views.apply(room).getRedactions().findTarget(redaction);
+        StoredEvent target = views.apply(room).getRedactions().findLatestTarget(redaction);
         return target != null && signer.maySign(room, target);
     }
 
@@ -286,7 +301,7 @@ public final class Eraser {
 
     private ProofPublisher.@Nullable Request evaluateRedaction(Room room, StoredEvent redaction) {
         Redactions redactions = views.apply(room).getRedactions();
-        StoredEvent target = redactions.findTarget(redaction);
+        StoredEvent target = redactions.findLatestTarget(redaction);
         if (target == null
                 || !target.isErasable()
                 || !target.hasVerifiableRemnant()

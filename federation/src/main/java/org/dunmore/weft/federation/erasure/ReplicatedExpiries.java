@@ -55,7 +55,8 @@ record ReplicatedExpiries(NodeContext context) {
         room.getStateGraph().listEventsOfKey(RetentionPolicies.EVENT_TYPE, "").reversed().stream()
                 .limit(MAX_POLICY_COUNT)
                 .filter(policy -> !RetentionPolicies.isIgnored(context.store(), room, policy))
-                .forEach(policy -> context.store().put(RetentionPolicies.createIgnoredKey(room, policy), new byte[0]));
+                .forEach(policy ->
+                        context.store().put(RetentionPolicies.createIgnoredKey(room, policy.getId()), new byte[0]));
     }
 
     void deleteIgnoredPolicies(RoomId roomId) {

@@ -4,8 +4,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -24,24 +27,24 @@ final class SupersededEvents implements BackgroundJobs.Job {
 
     private final NodeContext context;
     private final ProofSigner signer;
-    private final SupersededState state;
+    private final ReissueReview review;
     private final Room room;
     private final Set<EventId> salvagedIds = new HashSet<>();
     private @Nullable EventId lastId;
     private long returnedCount = -1;
 
-    private SupersededEvents(NodeContext context, ProofSigner signer, SupersededState state, Room room) {
+    private SupersededEvents(NodeContext context, ProofSigner signer, ReissueReview review, Room room) {
         this.context = context;
         this.signer = signer;
-        this.state = state;
+        this.review = review;
         this.room = room;
     }
 
     /** Erases the held ones before the server answers, and the others when events of this server, or the rows that name them, return. */
-    static void startErasing(NodeContext context, ProofSigner signer, SupersededState state, BackgroundJobs jobs) {
+    static void startErasing(NodeContext context, ProofSigner signer, ReissueReview review, BackgroundJobs jobs) {
         Runnable pass = () -> context.rooms()
                 .getRooms()
-                .forEach(room -> new SupersededEvents(context, signer, state, room).eraseHeldEvents());
+                .forEach(room -> new SupersededEvents(context, signer, review, room).eraseHeldEvents());
         pass.run();
         // The start's task goes on to merge the rows of the data that a restore has replaced.
         context.scheduler().scheduleAction(0, pass);
@@ -49,19 +52,26 @@ final class SupersededEvents implements BackgroundJobs.Job {
         context.rooms().addAppendListener(room -> {
             if (room.hasRecoveredOwnEvents()) {
                 SupersededEvents job =
-                        jobsByRoom.computeIfAbsent(room, _ -> new SupersededEvents(context, signer, state, room));
+                        jobsByRoom.computeIfAbsent(room, _ -> new SupersededEvents(context, signer, review, room));
                 if (job.restartIfEventsReturned()) {
                     jobs.addJob(job);
                 }
             }
         });
-        context.store().addListener(Table.REISSUED_EVENTS, key -> {
-            Room room = context.rooms().findRoom(EventReissuer.readRoomId(key));
-            if (room != null) {
-                SupersededEvents job =
-                        jobsByRoom.computeIfAbsent(room, _ -> new SupersededEvents(context, signer, state, room));
-                job.lastId = null;
-                jobs.addJob(job);
+        Consumer<Room> restart = room -> {
+            SupersededEvents job =
+                    jobsByRoom.computeIfAbsent(room, _ -> new SupersededEvents(context, signer, review, room));
+            job.lastId = null;
+            jobs.addJob(job);
+        };
+        context.store()
+                .addListener(
+                        Table.REISSUED_EVENTS,
+                        key -> Optional.ofNullable(context.rooms().findRoom(EventReissuer.readRoomId(key)))
+                                .ifPresent(restart));
+        context.rooms().addTypeListener(EventTypes.ERASURE, (room, event) -> {
+            if (!context.rooms().isAppendingOwnEvent() && EventReissuer.restoreRows(context, room, event)) {
+                restart.accept(room);
             }
         });
     }
@@ -85,7 +95,7 @@ final class SupersededEvents implements BackgroundJobs.Job {
     public boolean runSlice() {
         List<EventId> ids = EventReissuer.listFormerIds(context.store(), room.getId(), lastId, EVENTS_PER_SLICE);
         if (lastId == null && !ids.isEmpty()) {
-            state.requestReview(room);
+            review.requestReview(room);
         }
         for (EventId id : ids) {
             int position = room.findPosition(id);
@@ -96,6 +106,7 @@ final class SupersededEvents implements BackgroundJobs.Job {
                     && EventReissuer.findCopyId(context.store(), room, id, salvagedIds) != null
                     && signer.maySign(room, event)) {
                 signer.eraseOwnEvent(room, event);
+                review.requestReview(room);
             }
             lastId = id;
         }

@@ -1,186 +1,155 @@
 package org.dunmore.weft.federation.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SequencedSet;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.LevelDelta;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.state.LevelEntry;
 import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.federation.RoomGateway;
-import org.dunmore.weft.federation.recovery.EventReissuer;
-import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.erasure.ReissueConflicts.Change;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Handles a state event that returns after {@link EventReissuer} has sent it again. The original is concurrent with each change
- * that followed its copy, and can win. The last such change of a local user is then sent again, and the original is erased.
+ * Writes again what the {@link ReissueConflicts} of a room have undone. Its sender does so if local and still authorized, and
+ * otherwise the sender of a returned original, whose duplicate caused the conflict.
  */
 final class SupersededState {
-    private static final long REVIEW_DELAY_MILLIS = 500;
-
     private final NodeContext context;
-    private final RoomGateway gateway;
-    private final Function<Room, RoomView> views;
-    private final ProofSigner signer;
-    private final Alarm alarm;
+    private final RoomView view;
+    private final Room room;
+    private final List<String> substituteSenders;
 
-    private final SequencedSet<Room> changedRooms = new LinkedHashSet<>();
-
-    /** The rooms that have originals, and have yet to recover. */
-    private final Set<Room> waitingRooms = new LinkedHashSet<>();
-
-    SupersededState(
-            NodeContext context,
-            RoomGateway gateway,
-            Function<Room, RoomView> views,
-            ProofSigner signer,
-            BackgroundJobs jobs) {
+    private SupersededState(NodeContext context, RoomView view, List<StateEvent> originals) {
         this.context = context;
-        this.gateway = gateway;
-        this.views = views;
-        this.signer = signer;
-        BackgroundJobs.Job job = this::runSlice;
-        alarm = new Alarm(context.scheduler(), () -> jobs.addJob(job));
+        this.view = view;
+        room = view.getRoom();
+        substituteSenders =
+                originals.stream().map(StateEvent::getSender).distinct().toList();
     }
 
-    /** Call it when an original, a copy or the row that links them may have returned. */
-    void requestReview(Room room) {
-        changedRooms.add(room);
-        alarm.wakeAfter(REVIEW_DELAY_MILLIS);
+    /** Call it once for {@code originals}, which are returned state events in the order of the log. */
+    static void repairRoom(NodeContext context, RoomView view, List<StateEvent> originals) {
+        ReissueConflicts conflicts = new ReissueConflicts(context.store(), view, originals);
+        List<Change> changes = new ArrayList<>(conflicts.listUndoneChanges());
+        List<StoredEvent> redactions = conflicts.listCanceledRedactions();
+        SupersededState repair = new SupersededState(context, view, originals);
+        // One change can authorize another.
+        while (changes.removeIf(change -> repair.repeatChange(change, false))
+                || changes.removeIf(change -> change.allowsSubstitute() && repair.repeatChange(change, true))) {}
+        redactions.forEach(repair::repeatRedaction);
     }
 
-    private boolean runSlice() {
-        changedRooms.removeIf(Room::isDeleted);
-        waitingRooms.removeIf(Room::isDeleted);
-        Room room = changedRooms.isEmpty()
-                ? waitingRooms.stream().filter(this::hasRecovered).findFirst().orElse(null)
-                : changedRooms.removeFirst();
-        if (room == null) {
-            if (!waitingRooms.isEmpty()) {
-                alarm.wakeAfter(REVIEW_DELAY_MILLIS);
+    /** Returns whether the change is in effect again. */
+    private boolean repeatChange(Change change, boolean usesSubstitute) {
+        StateEvent event = change.event();
+        if (event.getType().equals(EventTypes.MEMBER)) {
+            admitUser(event, usesSubstitute);
+            if (event.getMembership() != Membership.JOIN && getMembership(event) == event.getMembership()) {
+                return true;
             }
-            return false;
         }
-        List<StateEvent> originals = listOriginals(room);
-        if (originals.isEmpty() || hasRecovered(room)) {
-            waitingRooms.remove(room);
-            originals.forEach(original -> repeatLastChange(room, original));
-        } else {
-            waitingRooms.add(room);
+        byte[] content = change.entry() != null ? encodeEntry(change.entry()) : readShownContent(event);
+        return authorEvent(
+                listSenders(event.getSender(), usesSubstitute), event.getType(), event.getStateKey(), content);
+    }
+
+    /** Repeats the unban and the invite that {@code member} needs. No server can repeat the join of another's user. */
+    private void admitUser(StateEvent member, boolean usesSubstitute) {
+        if (getMembership(member) == Membership.BAN && member.getMembership() != Membership.BAN) {
+            repeatMembership(
+                    member,
+                    event -> event.getReplacedEvent() != null
+                            && event.getReplacedEvent().getMembership() == Membership.BAN,
+                    "leave",
+                    usesSubstitute);
         }
-        originals.forEach(original -> eraseUnlessCurrent(room, original));
-        return true;
-    }
-
-    /** A change that has yet to return may replace the one that would be sent again. */
-    private boolean hasRecovered(Room room) {
-        return !gateway.getRecovery().isRecovering(room.getId()) && !gateway.hasPendingEvents(room.getId());
-    }
-
-    /** Returns the member events last, because a join needs the join rule. */
-    private List<StateEvent> listOriginals(Room room) {
-        StateGraph graph = room.getStateGraph();
-        return IntStream.range(0, graph.getCommittedEventCount())
-                .mapToObj(graph::getEvent)
-                .filter(event -> EventReissuer.findCopyId(context.store(), room, event.getId()) != null)
-                .sorted(Comparator.comparing(event -> event.getType().equals(EventTypes.MEMBER)))
-                .toList();
-    }
-
-    /** The state keeps the text of an original that wins, unless the copy has lost it. */
-    private void eraseUnlessCurrent(Room room, StateEvent event) {
-        StoredEvent original = room.getEvent(event.getPosition());
-        EventId copyId = EventReissuer.findCopyId(context.store(), room, original.getId());
-        if (copyId != null
-                && original.getErasureProof() == null
-                && signer.maySign(room, original)
-                && (!event.equals(room.getCurrentState().get(event.getType(), event.getStateKey()))
-                        || copyId.equals(original.getId())
-                        || !views.apply(room).isShownInFull(room.findPosition(copyId)))) {
-            signer.eraseOwnEvent(room, original);
+        if (member.getMembership() == Membership.JOIN
+                && getMembership(member) != Membership.JOIN
+                && getMembership(member) != Membership.INVITE
+                && !room.getCurrentState().getJoinRule().equals("public")) {
+            repeatMembership(member, event -> event.getMembership() == Membership.INVITE, "invite", usesSubstitute);
         }
     }
 
-    private void repeatLastChange(Room room, StateEvent original) {
-        StateEvent winner = room.getCurrentState().get(original.getType(), original.getStateKey());
-        // Power levels are deltas, so their last event does not stand for the earlier ones.
-        if (original.getType().equals(EventTypes.POWER_LEVELS)) {
-            return;
+    /** The sender is that of the newest event in the lineage of {@code member} for which {@code isSource} holds. */
+    private void repeatMembership(
+            StateEvent member, Predicate<StateEvent> isSource, String membership, boolean usesSubstitute) {
+        StateEvent source = member;
+        while (source != null && !isSource.test(source)) {
+            source = source.getReplacedEvent();
         }
-        EventId copyId = EventReissuer.findCopyId(context.store(), room, original.getId());
-        List<StateEvent> changes = listConcurrentChanges(room, original, copyId);
-        if (changes.isEmpty()) {
-            return;
-        }
-        StateEvent last = changes.getLast();
-        if (last.equals(winner) || (original.equals(winner) && last.getId().equals(copyId))) {
-            return;
-        }
-        if (winner != null && winner.getMembership() == Membership.BAN && last.getMembership() != Membership.BAN) {
-            changes.reversed().stream()
-                    .filter(change -> change.getReplacedEvent() != null
-                            && change.getReplacedEvent().getMembership() == Membership.BAN)
-                    .findFirst()
-                    .filter(unban -> !unban.equals(last))
-                    .ifPresent(unban -> repeatEvent(room, unban));
-        }
-        repeatEvent(room, last);
+        authorEvent(
+                listSenders(source == null ? null : source.getSender(), usesSubstitute),
+                EventTypes.MEMBER,
+                member.getStateKey(),
+                Json.MAPPER.writeValueAsBytes(Map.of("membership", membership)));
     }
 
-    /**
-     * Returns the events of the key of {@code original} on the branch of its copy, in order. It is empty if the key has another
-     * concurrent event, or one that follows both.
-     */
-    private List<StateEvent> listConcurrentChanges(Room room, StateEvent original, @Nullable EventId copyId) {
-        StateGraph graph = room.getStateGraph();
-        List<StateEvent> concurrentEvents = graph.listEventsOfKey(original.getType(), original.getStateKey()).stream()
-                .filter(event -> !graph.includesEvent(original.getFrontierAfter(), event))
-                .toList();
-        if (concurrentEvents.stream().noneMatch(event -> event.getId().equals(copyId))) {
-            return List.of();
+    private void repeatRedaction(StoredEvent redaction) {
+        StoredEvent target = requireNonNull(view.getRedactions().findLatestTarget(redaction));
+        if (view.isShownInFull(target.getPosition())) {
+            authorEvent(
+                    listSenders(redaction.getSender(), true)
+                            .filter(room.getCurrentState().getPowerLevels()::permitsRedaction),
+                    EventTypes.REDACTION,
+                    null,
+                    Json.MAPPER.writeValueAsBytes(
+                            Map.of("redacts", target.getId().toString())));
         }
-        StateEvent last = concurrentEvents.getLast();
-        return !graph.includesEvent(last.getFrontierBefore(), original)
-                        && concurrentEvents.stream()
-                                .allMatch(event -> graph.includesEvent(last.getFrontierAfter(), event))
-                ? concurrentEvents
-                : List.of();
     }
 
-    private void repeatEvent(Room room, StateEvent change) {
-        if (!Identifiers.isUserOfServer(change.getSender(), context.getServerName())) {
-            return;
-        }
-        EventBody body = room.getEvent(change.getPosition()).getBody();
-        byte[] content = body.erasure() != null || views.apply(room).isShownInFull(change.getPosition())
+    private Membership getMembership(StateEvent member) {
+        return room.getCurrentState().getMembership(member.getStateKey());
+    }
+
+    private Stream<String> listSenders(@Nullable String sender, boolean usesSubstitute) {
+        return Stream.concat(Stream.ofNullable(sender), usesSubstitute ? substituteSenders.stream() : Stream.empty())
+                .filter(userId -> Identifiers.isUserOfServer(userId, context.getServerName()));
+    }
+
+    private byte[] readShownContent(StateEvent event) {
+        EventBody body = room.getEvent(event.getPosition()).getBody();
+        byte[] content = body.erasure() != null || view.isShownInFull(event.getPosition())
                 ? body.content()
                 : body.eraseContent(null).content();
-        try {
-            context.rooms()
-                    .authorEvent(
-                            room,
-                            new EventBody(
-                                    body.sender(),
-                                    body.type(),
-                                    body.stateKey(),
-                                    content.length == 0 ? "{}".getBytes(UTF_8) : content));
-        } catch (UnauthorizedException _) {
-            // The sender has lost the right since, so the original stays in effect.
+        return content.length == 0 ? "{}".getBytes(UTF_8) : content;
+    }
+
+    private static byte[] encodeEntry(LevelEntry entry) {
+        ObjectNode content = Json.MAPPER.createObjectNode();
+        (entry.section().equals(LevelDelta.PROPERTIES) ? content : content.putObject(entry.section()))
+                .put(entry.name(), entry.level());
+        return Json.MAPPER.writeValueAsBytes(content);
+    }
+
+    /** Returns false if the room authorizes none of {@code senders}. */
+    private boolean authorEvent(Stream<String> senders, String type, @Nullable String stateKey, byte[] content) {
+        for (String sender : senders.toList()) {
+            try {
+                EventBody body = new EventBody(sender, type, stateKey, content);
+                room.getRestrictions().requirePermitted(room, body);
+                context.rooms().authorEvent(room, body);
+                return true;
+            } catch (UnauthorizedException _) {
+                // The next sender may have the right.
+            }
         }
+        return false;
     }
 }

@@ -1,11 +1,15 @@
 package org.dunmore.weft.federation.recovery;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -15,15 +19,18 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.Replacement;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedEvent;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RetentionPolicies;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +46,8 @@ public final class EventReissuer {
     private final CanceledEvents canceledEvents;
     private final PendingRestrictions restrictions;
 
-    /** The local users whose joins precede all waiting events. */
-    private final List<String> joinedSenders;
+    /** The local users whose joins precede all waiting events, until an event shows that the join is no longer their last change. */
+    private final Set<String> joinedSenders;
 
     /** Retention has hidden the events up to this one. Null once it is passed, or if it does not wait. */
     private @Nullable EventId lastExpiredId;
@@ -58,7 +65,7 @@ public final class EventReissuer {
             @Nullable EventId lastExpiredId) {
         this.context = context;
         this.room = room;
-        this.joinedSenders = joinedSenders;
+        this.joinedSenders = new LinkedHashSet<>(joinedSenders);
         canceledEvents = new CanceledEvents(room, restrictingEvents, context.getServerName());
         restrictions = canceledEvents.getRestrictions();
         this.lastExpiredId = lastExpiredId;
@@ -93,16 +100,69 @@ public final class EventReissuer {
     /** The same, but the events {@code salvagedIds} count as held. */
     public static @Nullable EventId findCopyId(
             KeyValueStore store, Room room, EventId formerId, Set<EventId> salvagedIds) {
-        byte[] value = store.get(createKey(room.getId(), formerId.toString()));
-        if (value == null) {
-            return null;
-        }
-        EventId copyId = EventId.read(new ByteReader(value));
-        if (copyId.equals(formerId) || salvagedIds.contains(copyId) || room.findPosition(copyId) >= 0) {
+        EventId copyId = readCopyId(store, room.getId(), formerId);
+        if (copyId == null
+                || copyId.equals(formerId)
+                || salvagedIds.contains(copyId)
+                || room.findPosition(copyId) >= 0) {
             return copyId;
         }
         EventId laterId = findCopyId(store, room, copyId, salvagedIds);
         return laterId == null || salvagedIds.contains(laterId) || room.findPosition(laterId) >= 0 ? laterId : formerId;
+    }
+
+    /** Returns the ID under which {@code formerId} was sent again, whether or not the room holds that event. */
+    public static @Nullable EventId readCopyId(KeyValueStore store, RoomId roomId, EventId formerId) {
+        byte[] value = store.get(createKey(roomId, formerId.toString()));
+        return value == null ? null : EventId.read(new ByteReader(value));
+    }
+
+    /** Writes the {@link Replacement}s of those {@code formerIds} for which {@link #findCopyId} has a result. */
+    public static void stateReplacements(NodeContext context, Room room, List<EventId> formerIds) {
+        List<Replacement> replacements = new ArrayList<>();
+        for (EventId id : formerIds) {
+            EventId copyId = findCopyId(context.store(), room, id);
+            if (copyId != null) {
+                replacements.add(new Replacement(
+                        id,
+                        copyId.equals(id)
+                                ? id
+                                : Objects.requireNonNull(readCopyId(context.store(), room.getId(), id))));
+            }
+        }
+        if (context.rooms().canMerge(room)) {
+            replacements.stream()
+                    .gather(Gatherers.windowFixed(Replacement.MAX_PER_EVENT))
+                    .forEach(window -> context.rooms().authorErasure(room, Replacement.createBody(window)));
+        }
+    }
+
+    /** Stores the rows that a returned {@code erasureEvent} of this server's key states, and returns whether there are any. */
+    public static boolean restoreRows(NodeContext context, Room room, StoredEvent erasureEvent) {
+        if (!room.getOrigin(erasureEvent).equals(context.rooms().findOwnOrigin(room))) {
+            return false;
+        }
+        List<Replacement> replacements = Replacement.parseBody(erasureEvent.getBody());
+        replacements.stream()
+                .filter(replacement -> findCopyId(context.store(), room, replacement.originalId()) == null)
+                .forEach(replacement -> context.store()
+                        .put(
+                                createKey(room.getId(), replacement.originalId().toString()),
+                                replacement.copyId().toBytes()));
+        return !replacements.isEmpty();
+    }
+
+    /** Sends the stored {@code message} again, with the IDs of the copies. Returns false if its sender is no longer authorized. */
+    public static boolean reissueMessage(NodeContext context, Room room, StoredEvent message) {
+        StoredEvent copy = new EventReissuer(context, room, List.of(), List.of(), null).authorCopy(message.getBody());
+        if (copy != null) {
+            context.store()
+                    .put(
+                            createKey(room.getId(), message.getId().toString()),
+                            copy.getId().toBytes());
+            stateReplacements(context, room, List.of(message.getId()));
+        }
+        return copy != null;
     }
 
     /** Returns the event in the form in which it stays stored, or null if it was sent again or has no content to keep. */
@@ -112,6 +172,9 @@ public final class EventReissuer {
         boolean isExpired = lastExpiredId != null && !event.body().isState();
         if (event.id().equals(lastExpiredId)) {
             lastExpiredId = null;
+        }
+        if (event.body().type().equals(EventTypes.MEMBER)) {
+            joinedSenders.remove(event.body().stateKey());
         }
         byte[] key = createKey(room.getId(), event.id().toString());
         if (salvaged.isAbandoned()) {
@@ -149,7 +212,10 @@ public final class EventReissuer {
                 && (isRedactedByAuthor || restrictions.hidesEvent(event.id(), body.sender()));
         boolean isCanceled = canceledEvents.containsEvent(event.id());
         StoredEvent copy = null;
-        if (isLocal && !isHidden && !isCanceled) {
+        // Servers would enforce the copy of a retention policy that they have ignored.
+        boolean isIgnored =
+                body.isState() && context.store().get(RetentionPolicies.createIgnoredKey(room, event.id())) != null;
+        if (isLocal && !isHidden && !isCanceled && !isIgnored) {
             if (body.type().equals(EventTypes.JOIN_RULES)) {
                 joinedSenders.forEach(this::repeatDestroyedJoin);
             }
@@ -181,13 +247,33 @@ public final class EventReissuer {
     /** Call it for an accepted event of {@code userId}, which proves a join. A leave in the room may be later than that. */
     private void repeatDestroyedJoin(String userId) {
         Membership membership = room.getCurrentState().getMembership(userId);
+        if (membership == Membership.NONE
+                && !room.getCurrentState().getJoinRule().equals("public")) {
+            repeatDestroyedInvite(userId);
+        }
         if (membership == Membership.NONE || membership == Membership.INVITE) {
             try {
                 context.rooms().authorLostJoin(room, userId);
             } catch (UnauthorizedException _) {
-                // The invite is destroyed too, so the user's events are abandoned.
+                // No local user may invite, so the user's events are abandoned.
             }
         }
+    }
+
+    /** No intact event names the inviter, so the local member with the highest level takes that place. */
+    private void repeatDestroyedInvite(String userId) {
+        RoomState state = room.getCurrentState();
+        state
+                .listEvents(event -> event.getMembership() == Membership.JOIN
+                        && Identifiers.isUserOfServer(event.getStateKey(), context.getServerName()))
+                .stream()
+                .map(StateEvent::getStateKey)
+                .max(Comparator.comparingLong(state.getPowerLevels()::getUserLevel))
+                .ifPresent(inviter -> authorCopy(new EventBody(
+                        inviter,
+                        EventTypes.MEMBER,
+                        userId,
+                        "{\"membership\":\"invite\"}".getBytes(StandardCharsets.UTF_8))));
     }
 
     /** If {@code body} kicks or bans a local user, ends that membership in the user's own name. */
@@ -266,8 +352,13 @@ public final class EventReissuer {
     }
 
     private String translateId(String eventId) {
-        byte[] newId = context.store().get(createKey(room.getId(), eventId));
-        return newId == null ? eventId : EventId.read(new ByteReader(newId)).toString();
+        byte[] value = context.store().get(createKey(room.getId(), eventId));
+        if (value == null) {
+            return eventId;
+        }
+        EventId newId = EventId.read(new ByteReader(value));
+        return Objects.requireNonNullElse(findCopyId(context.store(), room, newId), newId)
+                .toString();
     }
 
     private static byte[] createKey(RoomId roomId, String formerEventId) {

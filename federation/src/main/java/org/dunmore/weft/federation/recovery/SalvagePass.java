@@ -156,9 +156,14 @@ final class SalvagePass {
                 && !awaitsArchive
                 && chunk.absentEvents().stream().noneMatch(stubs::awaitsArchive)) {
             hasReissued |= !chunk.absentEvents().stream().allMatch(SalvagedEvent::isAbandoned);
+            List<EventId> unsentIds = chunk.absentEvents().stream()
+                    .map(salvaged -> salvaged.event().id())
+                    .filter(id -> EventReissuer.findCopyId(context.store(), requireNonNull(room), id) == null)
+                    .toList();
             List<SalvagedEvent> abandonedEvents = chunk.absentEvents().stream()
                     .flatMap(salvaged -> Stream.ofNullable(reissuer.reissueEvent(salvaged)))
                     .toList();
+            EventReissuer.stateReplacements(context, requireNonNull(room), unsentIds);
             keepEventsWithoutSender(chunk.absentEvents());
             abandonedEvents.forEach(salvaged -> recordRemaining(salvaged, room));
             SalvagedEvents.writeChunk(context.store(), chunkKey, abandonedEvents);

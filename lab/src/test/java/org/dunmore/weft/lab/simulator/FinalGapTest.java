@@ -68,7 +68,7 @@ class FinalGapTest {
 
     @Test
     void messagesOfAUserWithADestroyedJoinAndOfOtherServersStayReadable() {
-        SimulatedUser latecomer = joinPrivateRoomInDestroyedSegment();
+        SimulatedUser latecomer = rejoinInDestroyedSegment();
         EventId localId = sendText(latecomer, "local");
         fixture.awaitEvent(1, localId);
         EventId remoteId = sendText(fixture.getUser(1), "remote");
@@ -97,13 +97,56 @@ class FinalGapTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no intact event names the inviter", withExceptions = AssertionError.class)
     void messageOfAUserWithADestroyedInviteIsSentAgain() {
         sendText(joinPrivateRoomInDestroyedSegment(), "local");
 
         rebuildWithFinalGap();
 
         assertThat(listTexts()).contains("local");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the leave may be later than the rebuild", withExceptions = AssertionError.class)
+    void messageOfAUserWithADestroyedSecondJoinIsSentAgain() {
+        sendText(rejoinInDestroyedSegment(), "local");
+
+        rebuildWithFinalGap();
+
+        assertThat(listTexts()).contains("local");
+    }
+
+    @Test
+    void userWhoLeftAndWasInvitedBehindTheGapDoesNotJoin() {
+        fillDestroyedSegment();
+        sendText(member, "local");
+        simulation.awaitResult(member.setMembership(fixture.roomId(), member, "leave"));
+        simulation.awaitResult(fixture.getUser(0).setMembership(fixture.roomId(), member, "invite"));
+        fixture.setJoinRule("invite");
+
+        rebuildWithFinalGap();
+
+        assertThat(fixture.getRoom(0).getCurrentState().getMembership(member.id()))
+                .isEqualTo(Membership.INVITE);
+    }
+
+    @Test
+    void retentionPolicyThatAnEarlierReleaseStoredIsNotSentAgain() {
+        simulation.enableServerLogs();
+        IntStream.range(0, 4).forEach(index -> fixture.restartServer(index, _ -> {}));
+        fillDestroyedSegment();
+        SimulatedUser creator = fixture.getUser(0);
+        simulation.awaitResult(creator.sendEvents(
+                fixture.roomId(), List.of(creator.createBody("m.room.retention", "", "{\"max_lifetime\":600000}"))));
+        server.getProcess()
+                .runTask(() -> getDisk().listKeys(Table.RETENTION.createKey()).forEach(getDisk()::delete));
+        sendText(member, "local");
+        restartServer();
+
+        rebuildWithFinalGap();
+
+        assertThat(listTexts()).contains("local");
+        assertThat(fixture.getRoom(0).getCurrentState().get("m.room.retention", ""))
+                .isNull();
     }
 
     @Test
@@ -229,6 +272,15 @@ class FinalGapTest {
         simulation.awaitResult(latecomer.joinRoom(fixture.roomId()));
         fillDestroyedSegment();
         return latecomer;
+    }
+
+    private SimulatedUser rejoinInDestroyedSegment() {
+        simulation.awaitResult(member.setMembership(fixture.roomId(), member, "leave"));
+        fillDestroyedSegment();
+        destroyedPosition += SEGMENT_LENGTH;
+        simulation.awaitResult(member.joinRoom(fixture.roomId()));
+        fillDestroyedSegment();
+        return member;
     }
 
     private void fillDestroyedSegment() {

@@ -5,14 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Replacement;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 0 loses its disk after a rebuild has reissued a message. Server 1, the room's other member, is down. Server 2 is a replica. */
 class ReissuedEventRecoveryTest {
@@ -28,9 +30,10 @@ class ReissuedEventRecoveryTest {
 
     ReissuedEventRecoveryTest() {
         simulation.enableServerLogs();
-        fixture = Fixture.createFixture(simulation, 2);
         simulation.disableEventChecks();
+        fixture = Fixture.createFixture(simulation, 2);
         new LogOwner(simulation, server).putRows(0, 1, "account");
+        simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 50)));
         fixture.sendMessages(0, SEGMENT_LENGTH - fixture.getRoom(0).getLength());
         fixture.sendMessages(0, SEGMENT_LENGTH);
         SimulatedUser sender = fixture.getUser(0);
@@ -52,6 +55,8 @@ class ReissuedEventRecoveryTest {
         acceptLoss();
         assertThat(DamageReport.countReports(server.getProcess().disk, DamageReport.Outcome.LOST))
                 .isOne();
+        // The checker does not know that a redaction of an original applies to its copy.
+        listShownIds(0).forEach(simulation.checker.erasures::exemptEvent);
     }
 
     @Test
@@ -117,7 +122,6 @@ class ReissuedEventRecoveryTest {
 
     /** The redaction stands for one that a backup returns from a second gap. */
     @Test
-    @ExpectedToFail(value = "a redaction of an original does not reach its copy", withExceptions = AssertionError.class)
     void redactionOfAnOriginalRemovesItsCopy() {
         fixture.splitNetwork(0);
         fixture.restartServer(0, stopped -> stopped.restoreBackup(intactBackup));
@@ -130,11 +134,71 @@ class ReissuedEventRecoveryTest {
         assertThat(listShownIds(0)).isEmpty();
     }
 
+    @Test
+    void redactionOfALateMemberHidesTheCopyAtOnceAndErasesItAfterTheQuarantine() {
+        EventId copyId = listShownIds(0).getFirst();
+        fixture.splitNetwork(1);
+        fixture.getServer(1).start();
+        simulation.runFor(30_000);
+        fixture.redactEvent(1, originalId);
+        int retractionCount = getView(0).getRetractions().getCount();
+
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(1, copyId);
+        simulation.runUntil(() -> fixture.hasEvent(0, originalId), 120_000, () -> "the original has not returned");
+        simulation.runFor(1000);
+
+        assertThat(List.of(0, 1)).noneMatch(index -> isShown(index, copyId) || fixture.isErased(index, copyId));
+        assertThat(getView(0).getRetractions().getCount()).isGreaterThan(retractionCount);
+        simulation.runFor(simulation.getErasureQuarantine().toMillis() + 120_000);
+        assertThat(List.of(0, 1)).allMatch(index -> fixture.isErased(index, copyId));
+    }
+
+    /** Server 2 joins, and so holds the copy without the original. */
+    @Test
+    void membersShowNoOriginalWhileItsOriginIsDown() {
+        EventId copyId = listShownIds(0).getFirst();
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), server));
+        server.kill();
+        List<Boolean> shownAtArrival = new ArrayList<>();
+        fixture.getServer(2)
+                .getNode()
+                .getRooms()
+                .addTypeListener(TYPE, (_, event) -> shownAtArrival.add(isShown(2, event.getId())));
+
+        fixture.getServer(1).start();
+        fixture.awaitEvent(1, copyId);
+        fixture.awaitEvent(2, originalId);
+        simulation.runFor(5000);
+
+        assertThat(shownAtArrival).containsExactly(false);
+        assertThat(List.of(1, 2)).allMatch(index -> isShown(index, copyId) && !isShown(index, originalId));
+    }
+
+    @Test
+    void replacementHidesNoMessageOfAnotherServer() {
+        EventId copyId = listShownIds(0).getFirst();
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), server));
+        EventId redactedId = fixture.sendMessage(2);
+        fixture.redactEvent(2, redactedId);
+
+        fixture.getServer(2)
+                .getProcess()
+                .runTask(() -> fixture.getServer(2)
+                        .getNode()
+                        .getRooms()
+                        .authorErasure(
+                                fixture.getRoom(2),
+                                Replacement.createBody(List.of(
+                                        new Replacement(copyId, redactedId), new Replacement(redactedId, copyId)))));
+        simulation.runFor(60_000);
+        fixture.awaitConvergence(0, 2);
+
+        assertThat(List.of(0, 2)).allMatch(index -> isShown(index, copyId));
+    }
+
     /** Server 1 loses its disk first, so it holds only the copy. Server 2 answers late. */
     @Test
-    @ExpectedToFail(
-            value = "a peer fetches the original before the row of its copy returns",
-            withExceptions = AssertionError.class)
     void restoreOntoANewDiskSendsNoOriginalOfARedactedCopy() {
         fixture.getServer(1).wipeDisk();
         fixture.getServer(1).start();
@@ -161,6 +225,14 @@ class ReissuedEventRecoveryTest {
         assertThat(receivedContents)
                 .as("the contents that server 1 received")
                 .noneMatch(content -> content.contains("text"));
+    }
+
+    private RoomView getView(int serverIndex) {
+        return fixture.getServer(serverIndex).getProcess().getView(fixture.getRoom(serverIndex));
+    }
+
+    private boolean isShown(int serverIndex, EventId eventId) {
+        return getView(serverIndex).isShownInFull(fixture.getRoom(serverIndex).findPosition(eventId));
     }
 
     private void acceptLoss() {

@@ -128,7 +128,6 @@ class ReissuedStateTest {
     }
 
     @Test
-    @ExpectedToFail(value = "changes of power levels are not sent again", withExceptions = AssertionError.class)
     void laterPromotionStays() {
         simulation.awaitResult(owner.setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 50)));
 
@@ -142,7 +141,6 @@ class ReissuedStateTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each demotion cancels the other branch's action", withExceptions = AssertionError.class)
     void actionOfAModeratorWhoWasDemotedAfterItStays() {
         requireNonNull(fixture.getRoom(0).getCurrentState().get(NAME, ""));
 
