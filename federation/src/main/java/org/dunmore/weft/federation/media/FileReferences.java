@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.federation.wire.MediaId;
 import tools.jackson.databind.JsonNode;
@@ -21,6 +22,7 @@ final class FileReferences {
 
     private static final String URI =
             "mxc:" + SLASH + SLASH + "[a-z0-9.:-]{1,255}+" + SLASH + "(" + MediaId.PATTERN + ")";
+    private static final Pattern URI_VALUE = Pattern.compile(URI);
     private static final Pattern URI_PROPERTY = Pattern.compile("(?:url|\"og:image)\"\\s*+:\\s*+\"" + URI + "\"");
     private static final Pattern URI_ATTRIBUTE =
             Pattern.compile("(?i:src|href)\\s*+=\\s*+[\"']?+\\s*+" + URI + "\\s*+[\"']?");
@@ -42,6 +44,20 @@ final class FileReferences {
         JsonNode object = text.contains("formatted_body") || text.contains("html") ? Json.parseObject(content) : null;
         if (object != null) {
             addFromHtmlProperties(object, ids);
+        }
+        return ids;
+    }
+
+    /** Returns the files that {@code content} names in an {@code EncryptedFile} object, as a forward from an encrypted room does. */
+    static Set<MediaId> findEncryptedFiles(byte[] content) {
+        Set<MediaId> ids = new LinkedHashSet<>();
+        JsonNode object = Json.parseObject(content);
+        if (object != null) {
+            Stream.of("file", "thumbnail_file")
+                    .flatMap(name -> object.findValues(name).stream())
+                    .map(file -> URI_VALUE.matcher(file.path("url").stringValue("")))
+                    .filter(Matcher::matches)
+                    .forEach(match -> ids.add(new MediaId(match.group(1))));
         }
         return ids;
     }

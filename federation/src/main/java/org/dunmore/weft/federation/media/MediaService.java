@@ -362,9 +362,20 @@ public final class MediaService {
     }
 
     private void addCitations(Room room, StoredEvent event, Predicate<Citation> isIndexed) {
-        for (MediaId id : FileReferences.findCitedFiles(event.getBody().content())) {
+        byte[] content = event.getBody().content();
+        Set<MediaId> ids = FileReferences.findCitedFiles(content);
+        // An encrypted event may name such a file, so a local user's forward neither ends its right by ID nor deletes
+        // it.
+        Set<MediaId> encryptedIds = !ids.isEmpty()
+                        && Identifiers.isUserOfServer(
+                                event.getSender(), context.node().getServerName())
+                ? FileReferences.findEncryptedFiles(content)
+                : Set.of();
+        for (MediaId id : ids) {
             Citation citation = new Citation(id, room, event.getPosition());
-            if (isIndexed.test(citation) || !citation.isOwnStatement()) {
+            if (isIndexed.test(citation)
+                    || !citation.isOwnStatement()
+                    || (encryptedIds.contains(id) && !index.hasVerifiedCitation(id))) {
                 continue;
             }
             boolean isVerified = context.rights().needsNoOriginal(citation);

@@ -36,6 +36,53 @@ class FileRightByIdTest extends FederationFixture {
     }
 
     @Test
+    void forwardOfAnEncryptedAttachmentAndItsRedactionKeepTheFile() throws Exception {
+        JsonClient bob = addSouth();
+        JsonClient carol = federation.registerUser("north", "carol");
+        JsonClient dave = federation.registerUser("south", "dave");
+        String uri = uploadFile(alice, CONTENT);
+        String thumbnailUri = uploadFile(alice, CONTENT);
+        Map<String, Object> content = Map.of(
+                "msgtype",
+                "m.image",
+                "body",
+                "photo",
+                "file",
+                Map.of("url", uri),
+                "info",
+                Map.of("thumbnail_file", Map.of("url", thumbnailUri)));
+        List<JsonClient> readers = List.of(bob, alice, carol, dave);
+
+        String eventId = alice.sendRequest("PUT", "/rooms/" + roomId + "/send/m.room.message/forward", content)
+                .path("event_id")
+                .asString();
+        awaitEqualRooms();
+        for (JsonClient reader : readers) {
+            assertThat(downloadFile(reader, uri).statusCode()).isEqualTo(200);
+        }
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
+        awaitEqualRooms();
+
+        for (JsonClient reader : readers) {
+            assertThat(downloadFile(reader, uri).statusCode()).isEqualTo(200);
+            assertThat(downloadFile(reader, thumbnailUri).statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "no server can read the forward", withExceptions = AssertionError.class)
+    void recipientOfAnEncryptedForwardGetsACitedFile() throws Exception {
+        JsonClient carol = federation.registerUser("north", "carol");
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, TrainingRun.createRoom(alice, "other"), uri);
+        TrainingRun.joinRoom(carol, roomId, "north");
+
+        sendEncryptedEvent(Map.of("ciphertext", "AwgA"));
+
+        assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(200);
+    }
+
+    @Test
     void expiryOfAnEncryptedEventHidesTheFileThatItCites() throws Exception {
         JsonClient carol = federation.registerUser("north", "carol");
         TrainingRun.joinRoom(carol, roomId, "north");

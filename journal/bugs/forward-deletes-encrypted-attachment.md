@@ -1,0 +1,9 @@
+# A forward and its removal deleted an encrypted attachment
+
+- **Found by** the clients tester.
+- **How it showed.** A user forwarded their own attachment from an encrypted room to an unencrypted one. The members of the first room got 404, and the removal of the forward deleted the file.
+- **Cause.** The forward's `file.url` was the first cleartext citation. It ended the right by ID, and its erasure was that of the last citation.
+- **Fix.** On the sender's server, an `EncryptedFile` object is no first citation, because an encrypted event may name that file.
+- **Test.** `FileRightByIdTest.forwardOfAnEncryptedAttachmentAndItsRedactionKeepTheFile`.
+- **Cost.** Such a file outlasts the redaction of its forward, as it outlasts that of its original. A local event with a file is parsed once more.
+- **Still open.** The opposite forward, of a cited file to an encrypted room, gives its recipients 404 (CLIENT-56). No server can read that forward, and a right by ID for cited files would let anybody who learns an ID read the file.
