@@ -8,7 +8,7 @@ This was found by reading the fixes. It has not been reproduced, and has no test
 
 | Fault | What a fix needs |
 |---|---|
-| A bundle of 1b6777a5 leaves a declined room on a server that has written in it | That release marks no room as an invitee's. Only the resolved state tells such a room from one whose kick a heal has canceled, and a log cannot drop its end. It would take an import into a temporary store. The deletion of forgotten rooms removes the copy later. On real servers it occurs after a wipe, and with a bundle of a member other than the inviter's server. To discard that member's packs after a decline would also discard a later invite, which that release carries only as an event |
+| A bundle of 1b6777a5 leaves a declined room on a server that has written in it | That release marks no room as an invitee's. Only the resolved state tells such a room from one whose kick a heal has canceled, and a log cannot drop its end. It would take an import into a temporary store. The deletion of forgotten rooms removes the copy later. On real servers it occurs after a wipe, and with a bundle of a member other than the inviter's server. To discard that member's packs after a decline would also discard a later invite, which that release carries only as an event. [Fixed](bugs/legacy-bundle-stores-declined-room.md) for users who left by themselves |
 
 Three more were examined:
 

@@ -58,6 +58,7 @@ public enum Table {
     ORDER_LOCATIONS(0x37, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     BOOTS(0x38, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     BOOT_LENGTHS(0x39, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
+    EDIT_SWEEPS(0x3A, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     VISIBILITY_SETTINGS(0x3B, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     RELATIONS(0x3C, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     THREAD_ROOTS(0x3D, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),

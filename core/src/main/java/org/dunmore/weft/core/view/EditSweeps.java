@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class EditSweeps {
     private static final int SLICE_EDIT_COUNT = 128;
 
-    // The second key part in RETRACTED_ERASURES, whose other keys are shorter and never have the position 0.
-    // The positions of the original and of the cause of its removal follow.
+    // The second key part. The positions of the original and of the cause of its removal follow.
     private static final int QUEUED = 0;
     private static final int STARTED = 1;
 
@@ -83,13 +82,13 @@ final class EditSweeps {
 
     private List<byte[]> listFirstKey() {
         return store.listKeys(
-                Table.RETRACTED_ERASURES.createKey(room.getNumber(), QUEUED),
-                Table.RETRACTED_ERASURES.createKey(room.getNumber(), STARTED),
+                Table.EDIT_SWEEPS.createKey(room.getNumber(), QUEUED),
+                Table.EDIT_SWEEPS.createKey(room.getNumber(), STARTED),
                 1);
     }
 
     private byte[] createKey(int rowKind, Retraction removal) {
-        return Table.RETRACTED_ERASURES.createKey(
+        return Table.EDIT_SWEEPS.createKey(
                 room.getNumber(), rowKind, removal.targetPosition(), removal.causePosition());
     }
 }

@@ -24,6 +24,15 @@ public final class RedactionScan {
         this.rooms = rooms;
     }
 
+    /** Like {@link #scanSlice}, and stores the row {@code markerKey} after the last redaction. */
+    public boolean scanSliceAndMarkEnd(byte[] markerKey, ObjIntConsumer<Room> visitor) {
+        boolean unfinished = scanSlice(visitor);
+        if (!unfinished) {
+            store.put(markerKey, new byte[0]);
+        }
+        return unfinished;
+    }
+
     /** Passes the room and position of the next redactions to {@code visitor}. Returns false once there are none. */
     public boolean scanSlice(ObjIntConsumer<Room> visitor) {
         List<byte[]> keys = store.listKeys(nextKey, Table.REDACTIONS.createKey(Integer.MAX_VALUE), SLICE_KEY_COUNT);

@@ -149,6 +149,10 @@ public final class BundleExport {
                         MessageCodec.encode(new Message.Heads(next.getKey(), currentRoom.getRepeatedHeads()))));
             }
             records.add(BundleRecord.fromMessage(new Message.Heads(next.getKey(), currentRoom.getHeads())));
+            if (currentRoom.isForInvitee()) {
+                records.add(new BundleRecord(
+                        BundleRecord.EXPIRY, bundles.eraser.get().encodeExpiry(next.getKey())));
+            }
         } else if (!receiptRooms.isEmpty()) {
             bundles.readReceipts
                     .listBundleMessages(receiptRooms.remove(), serverName)

@@ -10,17 +10,26 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.federation.invite.InviteBundles;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
@@ -181,7 +190,8 @@ public final class BundleImport {
         switch (record.type()) {
             case BundleRecord.ROOM_LIST ->
                 applyRoomList(writer, payload.readList(MAX_ROOMS, "room count", RoomId::read));
-            case BundleRecord.MESSAGE -> applyMessage(writer, MessageCodec.decode(record.payload()));
+            case BundleRecord.MESSAGE, BundleRecord.OPTIONAL_PULL ->
+                applyMessage(writer, MessageCodec.decode(record.payload()));
             case BundleRecord.RECEIPTS -> {
                 if (payload.getRemaining() > BundleExport.MAX_RECEIPTS_PER_RECORD * (Sha256.BYTES + 1)) {
                     throw new MalformedDataException(
@@ -200,6 +210,11 @@ public final class BundleImport {
                 repeatedHeads = heads;
             }
             case BundleRecord.INVITED_ROOM -> precedesInvitedRoom = true;
+            case BundleRecord.EXPIRY -> {
+                if (stagedRoom != null) {
+                    stagedRoom.storeExpiry(record.payload());
+                }
+            }
             case BundleRecord.END -> ended = true;
             default -> {
                 // A record of a later version is skipped.
@@ -324,8 +339,39 @@ public final class BundleImport {
         return hasInviteRequest
                 ? precedesInvitedRoom
                 : repeatedHeads == null
-                        && (invitedRoomIds.contains(roomId) || bundles.inviteBundles.hasPendingReport(writer, roomId))
+                        && (invitedRoomIds.contains(roomId)
+                                || bundles.inviteBundles.hasPendingReport(writer, roomId)
+                                || (room != null && holdsAllLeaves(room, heads.heads())))
                         && !(bundles.recovery.mayLackEvents(roomId) && mayReturnOwnEvents(room, heads.heads()));
+    }
+
+    /**
+     * Returns whether each local user who has joined {@code room} has left it, and {@code heads} cover those leaves. No merge
+     * undoes a leave, so their writer cannot regard this server as a member.
+     */
+    private boolean holdsAllLeaves(Room room, List<Head> heads) {
+        EventSet heldEvents = new EventSet(room);
+        for (Head head : heads) {
+            int position = room.findPosition(head.id());
+            if (position >= 0) {
+                heldEvents.add(room.getEvent(position));
+            }
+        }
+        StateGraph graph = room.getStateGraph();
+        List<String> userIds = IntStream.range(0, graph.getCommittedEventCount())
+                .mapToObj(graph::getEvent)
+                .filter(event -> event.getMembership() == Membership.JOIN)
+                .map(StateEvent::getStateKey)
+                .filter(userId -> Identifiers.isUserOfServer(userId, bundles.context.getServerName()))
+                .distinct()
+                .toList();
+        return !userIds.isEmpty()
+                && userIds.stream().allMatch(userId -> {
+                    StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+                    StateEvent departure = member == null ? null : Memberships.findDeparture(member);
+                    StoredEvent leave = departure == null ? null : room.getEvent(departure.getPosition());
+                    return leave != null && leave.getSender().equals(userId) && heldEvents.contains(leave);
+                });
     }
 
     /** A key that the directory does not assign to another server may be a former key of this one. */

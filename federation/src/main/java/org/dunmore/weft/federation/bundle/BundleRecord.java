@@ -18,6 +18,11 @@ record BundleRecord(int type, byte[] payload) {
     static final int REMOVAL = 9;
     static final int INVITED_ROOM = 10;
 
+    /** A pull whose subject release 0.4.0 cannot decode. That release skips this record, but would refuse such a message. */
+    static final int OPTIONAL_PULL = 11;
+
+    static final int EXPIRY = 12;
+
     static BundleRecord createWriterRecord(ServerIdentity writer, BundleCipher cipher) {
         ByteWriter payload =
                 new ByteWriter().writeSizedBytes(writer.certificate().encoded());
@@ -30,7 +35,9 @@ record BundleRecord(int type, byte[] payload) {
     }
 
     static BundleRecord fromMessage(Message message) {
-        return new BundleRecord(MESSAGE, MessageCodec.encode(message));
+        boolean isOptional =
+                message instanceof Message.Pull pull && pull.subject().compareTo(Message.PullSubject.BANS) > 0;
+        return new BundleRecord(isOptional ? OPTIONAL_PULL : MESSAGE, MessageCodec.encode(message));
     }
 
     /** Returns the length of the ciphertext, and the ciphertext. */

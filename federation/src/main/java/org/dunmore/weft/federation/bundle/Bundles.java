@@ -65,7 +65,7 @@ public final class Bundles {
         holdings = new KnownHoldings(context.store());
         context.rooms().addDeletionListener(holdings::removeRoom);
         unjoinedRooms = new UnjoinedRooms(context, replicator, invites, recovery, holdings);
-        stagedRooms = new StagedRooms(context, replicator, holdings, inviteBundles);
+        stagedRooms = new StagedRooms(context, replicator, holdings, invites, eraser);
         invites.addListener(_ -> stagedRooms.scheduleSweep());
         receipts = new InviteReceipts(context.store(), inviteBundles);
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -16,7 +17,8 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.invite.InviteBundles;
+import org.dunmore.weft.federation.erasure.Eraser;
+import org.dunmore.weft.federation.invite.Invites;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -36,6 +38,9 @@ public final class StagedRooms {
 
     /** The key ends with the number of a {@link StagedRoom} and the index of the pack. */
     private static final int PACK_ROW = 1;
+
+    /** The index of the pack row that says which of the room's messages have expired on the writer. */
+    private static final int EXPIRY_INDEX = Integer.MAX_VALUE;
 
     private static final long SWEEP_DELAY_MILLIS = 1000;
 
@@ -74,12 +79,19 @@ public final class StagedRooms {
     private final NodeContext context;
     private final Replicator replicator;
     private final KnownHoldings holdings;
-    private final InviteBundles invites;
+    private final Invites invites;
+    private final Supplier<Eraser> eraser;
     private final Alarm sweepAlarm;
     private final Map<RoomId, CompletableFuture<Void>> runningImports = new HashMap<>();
     private int lastNumber;
 
-    StagedRooms(NodeContext context, Replicator replicator, KnownHoldings holdings, InviteBundles invites) {
+    StagedRooms(
+            NodeContext context,
+            Replicator replicator,
+            KnownHoldings holdings,
+            Invites invites,
+            Supplier<Eraser> eraser) {
+        this.eraser = eraser;
         this.context = context;
         this.replicator = replicator;
         this.holdings = holdings;
@@ -152,8 +164,11 @@ public final class StagedRooms {
         Map<String, Set<RoomId>> roomIdsByWriter = new HashMap<>();
         listRooms(context.store(), Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream()
                 .filter(room -> !roomIdsByWriter
-                        .computeIfAbsent(room.writerName, invites::listInvitedRoomIds)
+                        .computeIfAbsent(room.writerName, invites.getBundles()::listInvitedRoomIds)
                         .contains(room.heads.roomId()))
+                // Release 0.3.0 reports only its own users' invites, but writes the room for any.
+                .filter(room -> context.rooms().findRoom(room.heads.roomId()) == null
+                        || !invites.listInvitedRoomIds().contains(room.heads.roomId()))
                 .forEach(this::deleteRoom);
     }
 
@@ -201,6 +216,10 @@ public final class StagedRooms {
                     .put(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, packCount++), cipher.encryptRecord(pack));
         }
 
+        void storeExpiry(byte[] expiry) {
+            context.store().put(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, EXPIRY_INDEX), expiry);
+        }
+
         /** Replaces the packs of the writer's earlier bundle, unless this one is truncated or older. */
         void finishRoom(boolean isComplete) {
             byte[] value = context.store().get(room.createKey());
@@ -239,6 +258,10 @@ public final class StagedRooms {
             Room imported = context.rooms().findRoom(room.heads.roomId());
             if (imported != null) {
                 holdings.storeHeads(imported, room.writerName, room.heads.heads());
+                byte[] expiry = context.store().get(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, EXPIRY_INDEX));
+                if (expiry != null) {
+                    eraser.get().applyExpiry(imported, room.writerName, expiry);
+                }
             }
             deleteRoom(room);
             importNextWriter(room.heads.roomId());

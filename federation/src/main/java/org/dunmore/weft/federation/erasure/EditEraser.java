@@ -7,6 +7,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.HistoryOrder;
+import org.dunmore.weft.core.view.RedactionScan;
 import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RelationIndex;
 import org.dunmore.weft.core.view.RoomView;
@@ -36,15 +37,7 @@ final class EditEraser implements BackgroundJobs.Job {
     }
 
     void startErasing(BackgroundJobs jobs) {
-        context.rooms().addErasureListener((room, position, _) -> {
-            StoredEvent event = room.getEvent(position);
-            if (position < room.getStructuredEndPosition()
-                    && !event.isState()
-                    && event.getErasureProof() != null
-                    && signer.maySign(room, event)) {
-                queueOriginal(room, position, jobs);
-            }
-        });
+        context.rooms().addErasureListener((room, position, _) -> queueIfErased(room, room.getEvent(position), jobs));
         context.rooms().addAppendListener(room -> {
             StoredEvent original = context.rooms().isAppendingOwnEvent()
                     ? Relation.findEditedEvent(room, room.getEvent(room.getLength() - 1))
@@ -54,6 +47,30 @@ final class EditEraser implements BackgroundJobs.Job {
             }
         });
         jobs.addJob(this);
+        queueEarlierOriginals(jobs);
+    }
+
+    /** Queues the redacted messages that an earlier release erased without their edits. A crash repeats the scan. */
+    private void queueEarlierOriginals(BackgroundJobs jobs) {
+        byte[] markerKey = Table.UNERASED_EDITS.createKey();
+        if (context.store().get(markerKey) == null) {
+            RedactionScan scan = new RedactionScan(context.store(), context.rooms());
+            jobs.addJob(() -> scan.scanSliceAndMarkEnd(markerKey, (room, position) -> {
+                StoredEvent target = views.apply(room).getRedactions().findTarget(room.getEvent(position));
+                if (target != null) {
+                    queueIfErased(room, target, jobs);
+                }
+            }));
+        }
+    }
+
+    private void queueIfErased(Room room, StoredEvent event, BackgroundJobs jobs) {
+        if (event.getPosition() < room.getStructuredEndPosition()
+                && !event.isState()
+                && event.getErasureProof() != null
+                && signer.maySign(room, event)) {
+            queueOriginal(room, event.getPosition(), jobs);
+        }
     }
 
     private void queueOriginal(Room room, int position, BackgroundJobs jobs) {

@@ -171,6 +171,17 @@ public final class Eraser {
         }
     }
 
+    /** Returns what has expired in a room, for the bundle of an invitee. */
+    public byte[] encodeExpiry(RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        return expiryPulls.encodeExpiry(room, room == null ? List.of() : room.getTipIds());
+    }
+
+    /** Hides what has expired on {@code writerName}, whose bundle has brought {@code room} for a join. */
+    public void applyExpiry(Room room, String writerName, byte[] expiry) {
+        expiryPulls.applyBundleExpiry(room, writerName, expiry);
+    }
+
     private Stream<StoredEvent> streamQueuedRedactions(Room room) {
         return confirmer.streamEntries(room);
     }
@@ -271,13 +282,7 @@ public final class Eraser {
             return;
         }
         RedactionScan scan = new RedactionScan(context.store(), context.rooms());
-        jobs.addJob(() -> {
-            boolean unfinished = scan.scanSlice(confirmer::addEntry);
-            if (!unfinished) {
-                context.store().put(markerKey, new byte[0]);
-            }
-            return unfinished;
-        });
+        jobs.addJob(() -> scan.scanSliceAndMarkEnd(markerKey, confirmer::addEntry));
     }
 
     /** Deletes some rows that only data format 6 uses, and returns whether there were any. */

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -60,9 +61,7 @@ final class ExpiryPulls implements PullTopic {
     /** Completes at the first answer of a member among {@code connections}, after a timeout, or at once if none is needed. */
     CompletableFuture<Void> fetchExpiry(RoomId roomId, List<Connection> connections) {
         Room room = context.rooms().findRoom(roomId);
-        if (room == null
-                || enforcer.getLifetimeMillis(room) == 0
-                || (room.getServers().isJoined(context.getServerName()) && !room.awaitsOwnEvents())) {
+        if (room == null || !needsExpiry(room)) {
             return CompletableFuture.completedFuture(null);
         }
         Request running = requests.get(roomId);
@@ -121,7 +120,11 @@ final class ExpiryPulls implements PullTopic {
     @Override
     public byte[] answerRequest(PullTarget requester, ByteReader request) {
         List<EventId> tipIds = request.readList(MAX_TIP_COUNT, "tip count", EventId::read);
-        Room room = context.rooms().findRoom(requester.roomId());
+        return encodeExpiry(context.rooms().findRoom(requester.roomId()), tipIds);
+    }
+
+    /** Returns the last expired sequence of each origin of {@code room}, among the ancestors of {@code tipIds}. */
+    byte[] encodeExpiry(@Nullable Room room, List<EventId> tipIds) {
         Map<ServerKey, Integer> sequences = new LinkedHashMap<>();
         if (room != null && enforcer.getLifetimeMillis(room) > 0) {
             EventSet past = computeCausalPast(room, tipIds);
@@ -143,15 +146,45 @@ final class ExpiryPulls implements PullTopic {
 
     @Override
     public boolean applyAnswer(PullTarget source, ByteReader answer) {
-        List<Map.Entry<ServerKey, Integer>> sequences =
-                answer.readList(MAX_ORIGIN_COUNT, "origin count", in -> Map.entry(ServerKey.read(in), in.readVarint()));
+        List<Map.Entry<ServerKey, Integer>> sequences = readSequences(answer);
         Request request = requests.get(source.roomId());
         Room room = context.rooms().findRoom(source.roomId());
         if (request == null || room == null || !room.getServers().isJoined(source.serverName())) {
             return false;
         }
+        hideMessages(room, sequences, request.tipIds, request.wallMillis);
+        request.completion.complete(null);
+        return false;
+    }
+
+    /** Applies the result of {@link #encodeExpiry} from a bundle whose packs this server has just imported for a join. */
+    void applyBundleExpiry(Room room, String writerName, byte[] expiry) {
+        if (room.getServers().isJoined(writerName) && needsExpiry(room)) {
+            try {
+                hideMessages(
+                        room,
+                        readSequences(new ByteReader(expiry)),
+                        room.getTipIds(),
+                        context.scheduler().getWallMillis());
+            } catch (MalformedDataException _) {
+                // The import stored the record without reading it.
+            }
+        }
+    }
+
+    private boolean needsExpiry(Room room) {
+        return enforcer.getLifetimeMillis(room) > 0
+                && (!room.getServers().isJoined(context.getServerName()) || room.awaitsOwnEvents());
+    }
+
+    private static List<Map.Entry<ServerKey, Integer>> readSequences(ByteReader answer) {
+        return answer.readList(MAX_ORIGIN_COUNT, "origin count", in -> Map.entry(ServerKey.read(in), in.readVarint()));
+    }
+
+    private void hideMessages(
+            Room room, List<Map.Entry<ServerKey, Integer>> sequences, List<EventId> tipIds, long wallMillis) {
         long lifetimeMillis = enforcer.getLifetimeMillis(room);
-        EventSet past = computeCausalPast(room, request.tipIds);
+        EventSet past = computeCausalPast(room, tipIds);
         Map<ServerKey, ChainEnd> chainEnds = new LinkedHashMap<>();
         for (Map.Entry<ServerKey, Integer> entry : sequences) {
             Origin origin = room.getChains().findOrigin(entry.getKey());
@@ -159,15 +192,12 @@ final class ExpiryPulls implements PullTopic {
                 chainEnds.put(
                         entry.getKey(),
                         new ChainEnd(
-                                Math.min(entry.getValue(), past.findMaxSequence(origin)),
-                                request.wallMillis - lifetimeMillis));
+                                Math.min(entry.getValue(), past.findMaxSequence(origin)), wallMillis - lifetimeMillis));
             }
         }
         if (!chainEnds.isEmpty()) {
             enforcer.addExpiredChains(room, chainEnds);
         }
-        request.completion.complete(null);
-        return false;
     }
 
     private static EventSet computeCausalPast(Room room, List<EventId> tipIds) {

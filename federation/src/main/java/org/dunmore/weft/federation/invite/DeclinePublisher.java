@@ -106,8 +106,7 @@ final class DeclinePublisher {
     private void authorInvite(Room room, StateEvent original) {
         EventBody body = Contents.redactIfTargeted(context.store(), room, original.getPosition());
         try {
-            context.rooms()
-                    .authorEvent(room, new EventBody(body.sender(), body.type(), body.stateKey(), body.content()));
+            context.rooms().authorEvent(room, StrippedState.createRepetition(body, original.getId()));
         } catch (UnauthorizedException e) {
             LOG.info("cannot repeat the invite {} in {}: {}", original.getId(), room.getId(), e.getMessage());
         }

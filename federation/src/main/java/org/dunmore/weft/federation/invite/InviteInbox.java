@@ -66,6 +66,9 @@ final class InviteInbox {
                 report);
         InviteStatus status = isPending ? checkQuota(stored, keepsState ? former : null) : InviteStatus.WITHDRAWN;
         if (status != InviteStatus.DROPPED && status != InviteStatus.INBOX_FULL) {
+            if (stored.isFromInviter()) {
+                selector.inheritDecline(stored);
+            }
             table.putReport(isPending ? stored : stored.removeDescription());
             removeObsoleteText(report.invite());
             evictEndedReports(sourceName);

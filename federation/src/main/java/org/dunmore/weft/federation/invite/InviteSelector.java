@@ -86,6 +86,14 @@ final class InviteSelector {
                                 .isPresent());
     }
 
+    /** Declines the invite of {@code report} if it repeats one that its user has declined. */
+    void inheritDecline(StoredReport report) {
+        if (declines.isDeclined(
+                report.getUserId(), report.getRoomId(), StrippedState.findRepeatedId(report.getInvite()))) {
+            declines.addDecline(report.getUserId(), report.getRoomId(), report.getInviteId());
+        }
+    }
+
     /** Returns the state of the one invite that {@code reports} are about. */
     State computeState(List<StoredReport> reports) {
         StoredReport latest = Collections.max(reports, StoredReport.PRECEDENCE);

@@ -9,13 +9,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.federation.wire.Message.Invite;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The description of a room that accompanies an invite. */
 public final class StrippedState {
@@ -28,7 +33,33 @@ public final class StrippedState {
             "m.room.canonical_alias",
             "m.room.encryption");
 
+    /** The content property of a repeated invite that holds the ID of the invite that it repeats. */
+    private static final String REPEATED_ID_PROPERTY = "org.dunmore.weft.repeats";
+
     private StrippedState() {}
+
+    /** Returns a repetition of {@code invite}, the body of the event {@code inviteId}. */
+    static EventBody createRepetition(EventBody invite, EventId inviteId) {
+        ObjectNode content = requireNonNull(Json.parseObject(invite.content()));
+        content.put(REPEATED_ID_PROPERTY, inviteId.toString());
+        byte[] bytes = Json.MAPPER.writeValueAsBytes(content);
+        return new EventBody(
+                invite.sender(),
+                invite.type(),
+                invite.stateKey(),
+                bytes.length <= Invite.MAX_CONTENT_BYTES ? bytes : invite.content());
+    }
+
+    /** Returns the ID of the invite that {@code invite} repeats, or null. */
+    static @Nullable EventId findRepeatedId(Invite invite) {
+        try {
+            return EventId.parse(Contents.parseContent(invite.strippedState().getLast())
+                    .path(REPEATED_ID_PROPERTY)
+                    .stringValue(""));
+        } catch (MalformedDataException _) {
+            return null;
+        }
+    }
 
     /** Returns the room's current description, the inviter's member event and, last, the invite at {@code position}. */
     static List<EventBody> buildForInvite(KeyValueStore store, Room room, int position) {

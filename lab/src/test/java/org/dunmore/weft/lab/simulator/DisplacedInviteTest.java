@@ -3,7 +3,6 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers 0 and 1 invite the user of server 2 concurrently, and the invite of server 1 wins the merge. */
 class DisplacedInviteTest {
@@ -12,7 +11,6 @@ class DisplacedInviteTest {
     private final SimulatedUser invitee = fixture.getUser(2);
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void inviteThatItsUserHasDeclinedIsNotRepeated() {
         fixture.awaitEvent(1, fixture.setJoinRule("invite"));
         fixture.splitNetwork(1);
@@ -35,6 +33,9 @@ class DisplacedInviteTest {
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
 
         assertThat(fixture.listInviteIds(2)).isEmpty();
+        assertThat(fixture.isDeclined(0, invitee))
+                .as("the room has the decline")
+                .isTrue();
     }
 
     private void awaitInvite() {

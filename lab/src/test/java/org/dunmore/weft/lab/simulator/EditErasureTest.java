@@ -9,7 +9,6 @@ import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The user of server 1 edits a message, which the creator then redacts. */
 class EditErasureTest {
@@ -64,9 +63,6 @@ class EditErasureTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no job looks for the edits of messages that an earlier release erased",
-            withExceptions = AssertionError.class)
     void editOfAMessageThatAnEarlierReleaseErasedIsErased() {
         SimulatedServer origin = fixture.getServer(1);
         EventId originalId = fixture.sendMessage(1);
@@ -75,8 +71,10 @@ class EditErasureTest {
         // An earlier release wrote no row of this table.
         origin.getNode()
                 .getRooms()
-                .addErasureListener((room, position, _) ->
-                        origin.getProcess().disk.delete(Table.UNERASED_EDITS.createKey(room.getNumber(), position)));
+                .addErasureListener((_, _, _) -> origin.getProcess()
+                        .disk
+                        .listKeys(Table.UNERASED_EDITS.createKey())
+                        .forEach(origin.getProcess().disk::delete));
         fixture.redactEvent(1, originalId);
         simulation.runFor(60_000);
         assertThat(fixture.isErased(1, originalId)).as("the original is erased").isTrue();

@@ -14,8 +14,6 @@ import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A message's expiry does not depend on its position in one server's log. Servers 0 and 1 are members. */
 class ExpiryPositionTest {
@@ -175,7 +173,6 @@ class ExpiryPositionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a bundle does not say what has expired", withExceptions = AssertionFailedError.class)
     void serverThatJoinsByABundleHidesAnExpiredMessage() {
         setPolicy();
         EventId messageId = fixture.sendMessage(0);
@@ -184,10 +181,15 @@ class ExpiryPositionTest {
         fixture.setMembership(0, 2, "invite");
         simulation.runFor(60_000);
 
+        EventId recentId = fixture.sendMessage(0);
         BundleTransport.importBundle(fixture, 2, BundleTransport.exportBundle(fixture, 0, 2, false));
+        // A confirmed write makes the import durable, as the response of the admin API does.
+        simulation.createRoom(simulation.selectServers(2));
+        fixture.restartServer(2, _ -> {});
         simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()));
 
         assertThat(isShown(2, messageId)).as("the expired message is shown").isFalse();
+        assertThat(isShown(2, recentId)).as("the recent message is shown").isTrue();
     }
 
     private void setPolicy() {
