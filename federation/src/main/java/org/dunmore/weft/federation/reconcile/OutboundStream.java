@@ -506,7 +506,10 @@ final class OutboundStream implements Connection.StreamWorker {
         EncodedPack cached = stored != null && canReuse(stored, held, limit) ? stored : packs.findCachedPack(cursor);
         long cost;
         int eventCount;
-        if (cached != null && resumePoint == null && canReuse(cached, held, limit)) {
+        // A resumed pack must have its former bytes, and a built one lists the parents in the order of this log.
+        if (cached != null
+                && (resumePoint == null || cached.range().getEventCount() == count)
+                && canReuse(cached, held, limit)) {
             cursor = cached.range().getEndPosition();
             cached.range().addTo(held);
             eventCount = cursor - startPosition;
@@ -557,7 +560,10 @@ final class OutboundStream implements Connection.StreamWorker {
         boolean tooLarge = pack.divisible()
                 && (range.getEventCount() > 2 * targetCount
                         || pack.byteCount() > targetCount * PackSizes.MAX_MEAN_CONTENT_BYTES);
-        boolean tooSmall = range.getEndPosition() < limit && range.getEventCount() < PackSizes.MIN_TARGET_COUNT;
+        // A pack of several chunks keeps its form when the log grows, so that it can be resumed.
+        boolean tooSmall = range.getEndPosition() < limit
+                && range.getEventCount() < PackSizes.MIN_TARGET_COUNT
+                && pack.byteCount() <= PackChunk.MAX_BYTES;
         return mayRead && range.getEndPosition() <= limit && !tooLarge && !tooSmall && !range.intersects(held);
     }
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +84,45 @@ class FlappingLinkTest {
         }
 
         assertThat(camp.getFirst().hasEvent(roomId, eventId)).isTrue();
+    }
+
+    /** Servers 0 and 1 have logged the pack's two parents in opposite orders, so each would build other bytes. */
+    @Test
+    void packResumesFromASourceThatHasReceivedIt() {
+        TreeFixture fixture = new TreeFixture("aab").addLink("ab", 128_000, 200);
+        Simulation simulation = fixture.startServers().simulation;
+        RoomId roomId = fixture.createRankedRoom(1, 0, 2);
+        fixture.network.isolateServer(simulation.getServer(0));
+        simulation.awaitResult(simulation.getUser(0).sendMessage(roomId));
+        simulation.awaitResult(simulation.getUser(1).sendMessage(roomId));
+        fixture.network.healNetwork();
+        simulation.awaitConvergence(roomId, simulation.getServers());
+        fixture.cutSites("a", "b");
+        fixture.network.isolateServer(simulation.getServer(0));
+        EventId eventId = simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 10, 40_000));
+        simulation.runFor(30_000);
+        fixture.network.healNetwork(simulation.selectServers(0), simulation.selectServers(1));
+        simulation.awaitConvergence(roomId, fixture.selectSites("a"));
+        simulation.getServer(0).kill();
+        AtomicInteger startCount = new AtomicInteger();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof PackChunk chunk
+                    && chunk.packLength() > PackChunk.MAX_BYTES
+                    && chunk.offset() == 0) {
+                startCount.incrementAndGet();
+            }
+        });
+
+        fixture.network.healNetwork();
+        simulation.runUntil(() -> startCount.get() > 0, 30_000, () -> "the pack has not started");
+        simulation.runFor(8000);
+        fixture.cutSites("a", "b");
+        simulation.awaitResult(simulation.getUser(1).sendMessage(roomId));
+        simulation.runFor(60_000);
+        fixture.network.healNetwork();
+        simulation.runUntil(() -> simulation.getServer(2).hasEvent(roomId, eventId), 60_000, () -> "no pack");
+
+        assertThat(startCount).hasValue(1);
     }
 
     /** The connection survives the first cuts, whose delays extend its timeout. A contact has room for 640 kB. */
