@@ -2,7 +2,6 @@ package org.dunmore.weft.server.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class BundleCommandTest extends FederationFixture {
@@ -267,18 +265,19 @@ class BundleCommandTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "only the server of an alias resolves it", withExceptions = AssertionError.class)
     void inviteeJoinsByAliasWithoutALink() throws Exception {
         federation.addServer("south");
         JsonClient bob = federation.registerUser("south", "bob");
         disconnectSouth();
-        alice.post("/createRoom", Map.of("room_alias_name", "ward", "invite", List.of("@bob:south")));
+        String roomId = alice.post("/createRoom", Map.of("room_alias_name", "ward", "invite", List.of("@bob:south")))
+                .get("room_id")
+                .stringValue();
         importBundle("south", exportBundle("north", "south", "--certificate", directory.resolve("south/server.crt")));
         if (!bob.get("/sync").at("/rooms/invite").toString().contains("#ward:north")) {
             throw new IllegalStateException("bob has no invite that names #ward:north");
         }
 
-        assertThatCode(() -> bob.post("/join/%23ward:north", Map.of())).doesNotThrowAnyException();
+        assertThat(bob.post("/join/%23ward:north", Map.of()).get("room_id").stringValue()).isEqualTo(roomId);
     }
 
     /** No server has an address, so only its seeds let south reach another. */

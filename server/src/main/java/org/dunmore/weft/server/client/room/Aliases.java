@@ -103,6 +103,26 @@ public final class Aliases {
                                 : resolveClaimedAlias(alias, requesterId, claimingRooms));
     }
 
+    /**
+     * Like {@link #resolveAlias}, but without an answer also tries the room of an invite that names {@code alias}. An invite
+     * does not show who added the alias, so {@code historyFetcher} first gets that room's history.
+     */
+    CompletableFuture<ResolvedAlias> resolveAliasForJoin(
+            String alias, String userId, Function<RoomId, CompletableFuture<Room>> historyFetcher) {
+        return resolveAlias(alias, userId).exceptionallyCompose(failure -> {
+            RoomId roomId = isNotFound(failure) ? null : knownAliases.findInvitedRoomId(alias, userId);
+            if (roomId == null) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return historyFetcher
+                    .apply(roomId)
+                    .thenCompose(room -> knownAliases
+                            .findConfirmedRoom(alias, List.of(room))
+                            .map(confirmed -> CompletableFuture.completedFuture(describeRoom(confirmed)))
+                            .orElseGet(() -> CompletableFuture.failedFuture(failure)));
+        });
+    }
+
     private CompletableFuture<ResolvedAlias> resolveClaimedAlias(
             String alias, String requesterId, List<Room> claimingRooms) {
         Optional<CompletableFuture<ResolvedAlias>> fallback = knownAliases

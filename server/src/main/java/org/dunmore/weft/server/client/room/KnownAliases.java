@@ -12,6 +12,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
@@ -51,6 +52,20 @@ final class KnownAliases {
                     return CompletableFuture.completedFuture(null);
                 })
                 .thenApply(_ -> rooms);
+    }
+
+    /** Returns the room of the only pending invite of {@code userId} that lists {@code alias} and is from its server, or null. */
+    @Nullable
+    RoomId findInvitedRoomId(String alias, String userId) {
+        List<RoomId> roomIds = context.gateway().getInvites(userId).stream()
+                .filter(invite -> Identifiers.isUserOfServer(
+                        invite.strippedState().getLast().sender(), Identifiers.getServerName(alias)))
+                .filter(invite -> invite.strippedState().stream()
+                        .anyMatch(body -> body.type().equals(Aliases.CANONICAL_ALIAS_TYPE)
+                                && listsAlias(Contents.parseContent(body), alias)))
+                .map(RoomGateway.RemoteInvite::roomId)
+                .toList();
+        return roomIds.size() == 1 ? roomIds.getFirst() : null;
     }
 
     static boolean claimsAlias(Room room, String alias) {

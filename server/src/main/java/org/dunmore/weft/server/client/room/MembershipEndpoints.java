@@ -118,13 +118,17 @@ public final class MembershipEndpoints {
     /** Joins a local user to the room with the alias or ID {@code target}, under the room's rules, unless they are joined. */
     public CompletableFuture<Void> joinForOperator(String userId, String target, boolean allowsRejoin) {
         CompletableFuture<Room> history = target.startsWith("#")
-                ? aliases.resolveAlias(target, userId)
+                ? resolveAlias(target, userId)
                         .thenCompose(resolved -> memberships.prepareJoin(resolved.roomId(), userId, resolved.servers()))
                 : memberships.prepareJoin(parseRoomId(target), userId, List.of());
         return history.thenAccept(room -> {
             memberships.encryptionPolicy.checkJoin(room, userId);
             memberships.joinForOperator(room, userId, allowsRejoin);
         });
+    }
+
+    private CompletableFuture<Aliases.ResolvedAlias> resolveAlias(String alias, String userId) {
+        return aliases.resolveAliasForJoin(alias, userId, roomId -> memberships.prepareJoin(roomId, userId, List.of()));
     }
 
     private static RoomId parseRoomId(String target) {
@@ -144,7 +148,7 @@ public final class MembershipEndpoints {
                         .pendingJoins
                         .failIfLeft(
                                 session.userId(),
-                                aliases.resolveAlias(target, session.userId()),
+                                resolveAlias(target, session.userId()),
                                 Aliases.ResolvedAlias::roomId)
                         .thenCompose(resolved -> joinRoom(request, session, resolved.roomId(), resolved.servers())
                                 .thenApply(response -> {
