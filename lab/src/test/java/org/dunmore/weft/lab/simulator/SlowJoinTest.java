@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 2 joins over a slow link through server 1, which cannot divide the packs of the stopped server 0. */
 @Tag("slow")
@@ -55,6 +56,25 @@ class SlowJoinTest {
         simulation.awaitResult(simulation.getUser(1).sendMessages(roomId, 1500, 400));
         simulation.getNetwork().healNetwork();
         simulation.runFor(10_000);
+
+        CompletableFuture<EventId> join = simulation.getUser(2).requestJoin(roomId, simulation.getServer(1));
+
+        simulation.runUntil(join::isDone, 600_000, () -> "the join has no response");
+        assertThat(join).isCompleted();
+    }
+
+    /** The first pack takes about three minutes. */
+    @Test
+    @ExpectedToFail(
+            value = "only a whole pack can be checked, so a request gets 503 after 115 s without one",
+            withExceptions = AssertionError.class)
+    void oneRequestWaitsForALongPack() {
+        Simulation simulation = startServers(16_000, 0, 1);
+        RoomId roomId = simulation.createRoom(simulation.selectServers(0));
+        simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 1200, 400));
+        simulation.awaitResult(simulation.getUser(1).joinRoom(roomId, simulation.getServer(0)));
+        simulation.awaitConvergence(roomId, simulation.selectServers(0, 1));
+        simulation.getServer(0).kill();
 
         CompletableFuture<EventId> join = simulation.getUser(2).requestJoin(roomId, simulation.getServer(1));
 
