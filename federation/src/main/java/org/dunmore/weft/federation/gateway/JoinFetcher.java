@@ -330,8 +330,8 @@ public final class JoinFetcher {
                 finishJoin(null);
             } else if (!known
                     && now - requestMillis
-                            < (peers.getConnections().isEmpty()
-                                            || peers.getDirectory().isFetching()
+                            < (peers.getConnections().stream().noneMatch(Connection::hasReceivedHello)
+                                            || peers.getDirectory().awaitsRecords()
                                     ? SLOW_SOURCE_TIMEOUT_MILLIS
                                     : DIRECTORY_TIMEOUT_MILLIS)) {
                 peers.requestDirectory();
@@ -386,7 +386,7 @@ public final class JoinFetcher {
             return !unknownServers.isEmpty()
                     && !forbiddenByNamedServer
                     && !isLastServer()
-                    && peers.getDirectory().isFetching()
+                    && peers.getDirectory().awaitsRecords()
                     && context.scheduler().getNow() - requestMillis < SLOW_SOURCE_TIMEOUT_MILLIS;
         }
 

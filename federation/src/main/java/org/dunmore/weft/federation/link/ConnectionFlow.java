@@ -57,6 +57,10 @@ final class ConnectionFlow implements LinkScheduler.Flow {
                 link.removeFlow(this);
             }
             link = current;
+            if (endpoint.isPeerNew()) {
+                // The connections that get the first grants may all have opened into a queue.
+                current.delays.recordMinRoundTrip(endpoint.getMinRoundTripMillis());
+            }
             current.requestGrants(this);
         }
     }
@@ -78,12 +82,12 @@ final class ConnectionFlow implements LinkScheduler.Flow {
         Grant grant = held.grant;
         long now = links.scheduler.getNow();
         LinkDelays linkDelays = held.link.delays;
-        int minRoundTripMillis = endpoint.isOwnSiteSmaller()
+        int minRoundTripMillis = endpoint.isOwnSiteSmaller() || endpoint.isPeerNew()
                 ? linkDelays.recordMinRoundTrip(endpoint.getMinRoundTripMillis())
                 : endpoint.getMinRoundTripMillis();
         QueueDelayMeter.Delays delays =
                 delayMeter.measureExchange(grant.sentMillis, peerClockMillis, now, minRoundTripMillis);
-        long queueMillis = !inbound && endpoint.isOwnSiteSmaller()
+        long queueMillis = !inbound && (endpoint.isOwnSiteSmaller() || endpoint.isPeerNew())
                 ? delays.getMaxOutboundMillis()
                 : delays.estimateQueueMillis(inbound);
         long roundTripMillis = packetRoundTripMillis > 0 && grant.flowBytes >= MIN_PACKET_SAMPLE_BYTES

@@ -20,6 +20,9 @@ public interface Endpoint {
     /** Returns whether this end schedules what it receives, as well as what it sends. */
     boolean isOwnSiteSmaller();
 
+    /** Returns whether the peer lacks most of the directory, and so does not know who shares its link. */
+    boolean isPeerNew();
+
     /** Returns a name that the connections over one link have in common. */
     String getLinkName();
 

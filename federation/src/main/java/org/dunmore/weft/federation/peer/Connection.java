@@ -114,6 +114,9 @@ public final class Connection {
 
     boolean hasSentSummary;
 
+    /** Whether the peer has lacked most of the directory, and has not caught up. It does not know who shares its link. */
+    boolean isPeerNew;
+
     /** Cancels the unsent part of the response to the peer's last summary. */
     Runnable directoryTransferCanceler = () -> {};
 
@@ -459,7 +462,12 @@ public final class Connection {
 
     /** Returns whether this server's gaps, on any connection, wait for the link to the peer. */
     public boolean isLinkBusy() {
-        return owner.getLinkSchedulers().isSending(peer.getLinkName());
+        return owner.getLinkSchedulers().isSending(getLinkName());
+    }
+
+    /** Each new server without a label names a site of its own, so those at one distance count as sharing a link. */
+    private String getLinkName() {
+        return isPeerNew && peer.getSiteLabel().isEmpty() ? "new/" + peer.getDistanceClass() : peer.getLinkName();
     }
 
     public BackgroundQueue getBackgroundQueue() {
@@ -680,12 +688,17 @@ public final class Connection {
 
         @Override
         public boolean isPeerSiteSmaller() {
-            return Endpoint.isSmallerSite(owner.getSiteSize(peer), owner.getOwnSiteSize());
+            return !isPeerNew && Endpoint.isSmallerSite(owner.getSiteSize(peer), owner.getOwnSiteSize());
         }
 
         @Override
         public boolean isOwnSiteSmaller() {
             return Endpoint.isSmallerSite(owner.getOwnSiteSize(), owner.getSiteSize(peer));
+        }
+
+        @Override
+        public boolean isPeerNew() {
+            return isPeerNew;
         }
 
         @Override
@@ -695,7 +708,7 @@ public final class Connection {
 
         @Override
         public String getLinkName() {
-            return peer.getLinkName();
+            return Connection.this.getLinkName();
         }
 
         @Override

@@ -167,6 +167,9 @@ public final class ConnectionPlanner {
 
     void recordFailure(Peer peer, long attemptStartMillis) {
         peer.recordFailure(attemptStartMillis, scheduler.getWallMillis());
+        if (!peer.handshakeFailed) {
+            peer.retrySlackMillis = 0;
+        }
         if (peer.failureCount == 1) {
             listener.onReachabilityChanged(peer);
         }

@@ -202,6 +202,7 @@ public final class Directory {
     }
 
     long handleDigest(Connection connection, DirectoryDigest message) {
+        updatePeerNew(connection, message.recordCount());
         if (message.digest() == digest) {
             cancelTransfer(connection);
         }
@@ -209,11 +210,24 @@ public final class Directory {
     }
 
     /** Returns whether a peer has many records that this server lacks, and is sending them. */
-    public boolean isFetching() {
+    boolean isFetching() {
         return fetcher.isFetching();
     }
 
-    private static void cancelTransfer(Connection connection) {
+    /** Like {@link #isFetching}, but also true for a time after the records have stopped. */
+    public boolean awaitsRecords() {
+        return fetcher.awaitsRecords();
+    }
+
+    /** {@code peerRecordCount} is 0 if the peer's release does not state it. */
+    private void updatePeerNew(Connection connection, int peerRecordCount) {
+        int missingCount = records.size() - peerRecordCount;
+        connection.isPeerNew = peerRecordCount > 0
+                && missingCount > DirectoryFetcher.MAX_SMALL_DIFFERENCE
+                && (connection.isPeerNew || missingCount > peerRecordCount);
+    }
+
+    static void cancelTransfer(Connection connection) {
         connection.directoryTransferCanceler.run();
         connection.directoryTransferCanceler = () -> {};
     }
@@ -226,14 +240,14 @@ public final class Directory {
         connection.chargeOverhead(connection.getResponseCost(excessBytes), "the directory");
     }
 
-    private void sendSummary(Connection connection) {
+    private void sendSummary(Connection connection, boolean limited) {
         List<Long> hashes = records.keySet()
                 .longStream()
                 .limit(DirectorySummary.MAX_HASHES)
                 .boxed()
                 .toList();
         connection.hasSentSummary = true;
-        connection.sendMessage(new DirectorySummary(hashes));
+        connection.sendMessage(new DirectorySummary(hashes, limited));
         chargeSentBytes(connection, (long) Long.BYTES * hashes.size());
     }
 
@@ -242,6 +256,7 @@ public final class Directory {
             return message.hashes().size();
         }
         connection.unansweredDigestCount--;
+        updatePeerNew(connection, message.hashes().size());
         Set<Long> heldHashes = new HashSet<>(message.hashes());
         List<byte[]> missing = new ArrayList<>();
         records.forEach((hash, record) -> {
@@ -257,6 +272,16 @@ public final class Directory {
             connection.scheduleOutbound(transfer);
         }
         return Math.max(message.hashes().size(), missing.size());
+    }
+
+    /** Like {@link #handleRecords(DirectoryRecords)}, for records from the peer of {@code connection}. */
+    long handleRecords(Connection connection, DirectoryRecords message) {
+        int formerCount = records.size();
+        long cost = handleRecords(message);
+        if (records.size() > formerCount && message.records().size() >= DirectoryTransfer.RECORDS_PER_MESSAGE) {
+            fetcher.recordProgress(connection);
+        }
+        return cost;
     }
 
     /** Stores the unknown records, and returns the cost. Throws {@link MalformedDataException}, before any write, for an invalid one. */

@@ -3,7 +3,7 @@ package org.dunmore.weft.federation.peer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -14,23 +14,41 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryFetcher {
 
     /** Copies of this many records cost about as much as a summary. */
-    private static final int MAX_SMALL_DIFFERENCE = 8;
+    static final int MAX_SMALL_DIFFERENCE = 8;
+
+    /** For this long after a request, a source that reports a wait for its link has not stalled. */
+    private static final long MAX_GRANT_WAIT_MILLIS = 30_000;
+
+    /** After this time, the records that a source has claimed and not sent may not exist. */
+    private static final long MAX_RECORD_WAIT_MILLIS = 60_000;
+
+    /** A source can close its connection, or stop responding, before the end that its fetch had. */
+    private static final long POLL_MILLIS = 1000;
 
     /** A request for many records, which ends when the directory has {@code recordCount} or {@code source} stalls. */
     private record Fetch(Connection source, int recordCount, long startMillis) {}
 
+    /** Sends a {@code DirectorySummary}. */
+    @FunctionalInterface
+    interface SummarySender {
+        void sendSummary(Connection connection, boolean limited);
+    }
+
     private final Scheduler scheduler;
     private final Supplier<DirectoryDigest> ownDigest;
-    private final Consumer<Connection> summarySender;
+    private final SummarySender summarySender;
     private final Alarm fetchAlarm;
 
     /** The unanswered digests of peers with many more records, in order of arrival. */
     private final SequencedMap<Connection, DirectoryDigest> waitingDigests = new LinkedHashMap<>();
 
+    /** The latest fetch from each source that may still be sending, since one that seemed to stall may only be late. */
+    private final Map<Connection, Fetch> openFetches = new LinkedHashMap<>();
+
     private @Nullable Fetch fetch;
     private long lastRecordMillis = Scheduler.DISTANT_PAST;
 
-    DirectoryFetcher(Scheduler scheduler, Supplier<DirectoryDigest> ownDigest, Consumer<Connection> summarySender) {
+    DirectoryFetcher(Scheduler scheduler, Supplier<DirectoryDigest> ownDigest, SummarySender summarySender) {
         this.scheduler = scheduler;
         this.ownDigest = ownDigest;
         this.summarySender = summarySender;
@@ -42,9 +60,23 @@ final class DirectoryFetcher {
         fetchAlarm.wakeNow();
     }
 
+    /** Records that a transfer from {@code source} has brought new records, and cancels the transfers from other sources. */
+    void recordProgress(Connection source) {
+        Fetch sourceFetch = openFetches.get(source);
+        if (sourceFetch == null || (source.getPeer().isOverWan() && isFetchingOverLan())) {
+            return;
+        }
+        fetch = sourceFetch;
+        openFetches.keySet().stream()
+                .filter(other -> !other.equals(source))
+                .forEach(other -> summarySender.sendSummary(other, true));
+        openFetches.keySet().retainAll(Set.of(source));
+    }
+
     /** Answers a digest that differs from this server's, and returns the cost. */
     long handleDigest(Connection connection, DirectoryDigest message) {
         if (message.digest() == ownDigest.get().digest()) {
+            openFetches.remove(connection);
             waitingDigests.remove(connection);
             return 0;
         }
@@ -55,9 +87,15 @@ final class DirectoryFetcher {
         }
         if (message.recordCount() <= ownDigest.get().recordCount() + MAX_SMALL_DIFFERENCE) {
             waitingDigests.remove(connection);
-            summarySender.accept(connection);
+            openFetches.remove(connection);
+            summarySender.sendSummary(connection, true);
         } else if (connection.getPeer().isOverWan() || isFetchingOverLan()) {
             waitingDigests.put(connection, message);
+            if (fetch != null && fetch.source.equals(connection) && isFetching()) {
+                // The source's directory may have grown before it answered the summary.
+                fetch = new Fetch(connection, message.recordCount(), fetch.startMillis);
+                openFetches.put(connection, fetch);
+            }
             advanceFetch();
         } else {
             startFetch(connection, message);
@@ -67,6 +105,14 @@ final class DirectoryFetcher {
 
     boolean isFetching() {
         return scheduler.getNow() < getFetchEndMillis();
+    }
+
+    /** Returns whether the directory lacks records that a fetch has lately requested, although its source may be late or gone. */
+    boolean awaitsRecords() {
+        return isFetching()
+                || (fetch != null
+                        && ownDigest.get().recordCount() < fetch.recordCount
+                        && scheduler.getNow() - fetch.startMillis < MAX_RECORD_WAIT_MILLIS);
     }
 
     private boolean isFetchingOverLan() {
@@ -85,18 +131,24 @@ final class DirectoryFetcher {
             Map.Entry<Connection, DirectoryDigest> next = waitingDigests.pollFirstEntry();
             startFetch(next.getKey(), next.getValue());
         }
-        fetchAlarm.wakeAt(getFetchEndMillis());
+        fetchAlarm.wakeAt(Math.min(getFetchEndMillis(), scheduler.getNow() + POLL_MILLIS));
     }
 
     private long getFetchEndMillis() {
-        return fetch != null && fetch.source.isOpen() && ownDigest.get().recordCount() < fetch.recordCount
-                ? Math.max(fetch.startMillis, lastRecordMillis)
-                        + fetch.source.getPeer().getPeriodMillis()
-                : Scheduler.DISTANT_PAST;
+        if (fetch == null || !fetch.source.isOpen() || ownDigest.get().recordCount() >= fetch.recordCount) {
+            return Scheduler.DISTANT_PAST;
+        }
+        long stallMillis = Math.max(fetch.startMillis, lastRecordMillis)
+                + fetch.source.getPeer().getPeriodMillis();
+        return fetch.source.hasWaitingPacks()
+                ? Math.max(stallMillis, fetch.startMillis + MAX_GRANT_WAIT_MILLIS)
+                : stallMillis;
     }
 
     private void startFetch(Connection source, DirectoryDigest message) {
         fetch = new Fetch(source, message.recordCount(), scheduler.getNow());
-        summarySender.accept(source);
+        openFetches.keySet().removeIf(connection -> !connection.isOpen());
+        openFetches.put(source, fetch);
+        summarySender.sendSummary(source, false);
     }
 }

@@ -10,6 +10,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+import org.dunmore.weft.federation.wire.Message.DirectorySummary;
 
 /** Tells connected peers of changes in the {@link Directory}: new records at once, and its digest in case one is lost. */
 final class DirectoryGossip {
@@ -64,6 +65,18 @@ final class DirectoryGossip {
         return directory.handleDigest(connection, message);
     }
 
+    /** Answers a summary, and returns the cost. If it is limited and lacks many records, the peer chooses a source by the digest. */
+    long handleSummary(Connection connection, DirectorySummary message) {
+        int recordCount = Math.min(directory.createDigest().recordCount(), DirectorySummary.MAX_HASHES);
+        if (!message.limited() || recordCount <= message.hashes().size() + DirectoryFetcher.MAX_SMALL_DIFFERENCE) {
+            return directory.handleSummary(connection, message);
+        }
+        Directory.cancelTransfer(connection);
+        connection.unansweredDigestCount = Math.max(0, connection.unansweredDigestCount - 1);
+        sendDigest(connection);
+        return message.hashes().size();
+    }
+
     /** Makes some peers send a changed digest now, which they would otherwise send with a later heartbeat. */
     void requestDigests(Predicate<Peer> isSeed) {
         long now = context.scheduler().getNow();
@@ -91,7 +104,12 @@ final class DirectoryGossip {
         }
     }
 
+    /** A fetch holds descriptors back until its end, or each of its messages would cause a message to every peer. */
     private void sendPendingRecords() {
+        if (directory.isFetching() && pendingRecords.stream().noneMatch(Directory::isRevocation)) {
+            alarm.wakeAfter(FORWARD_DELAY_MILLIS);
+            return;
+        }
         if (pendingRecords.size() > MAX_FORWARDED_RECORDS) {
             connections.forEach(this::sendDigest);
         } else {
@@ -106,7 +124,9 @@ final class DirectoryGossip {
         }
         List<Connection> recipients = new ArrayList<>();
         List<Connection> shared = new ArrayList<>();
-        connections.forEach(connection -> (connection.getPeer().isShared() ? shared : recipients).add(connection));
+        connections.stream()
+                .filter(connection -> !connection.isPeerNew)
+                .forEach(connection -> (connection.getPeer().isShared() ? shared : recipients).add(connection));
         for (int count = 0; count < SHARED_PATH_FANOUT && !shared.isEmpty(); count++) {
             recipients.add(shared.remove(context.scheduler().drawRandom(shared.size())));
         }

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.peer;
 
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.dunmore.weft.federation.link.OutboundWork;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 
 /** Encodes directory records only as fast as a connection takes them, so that a seed holds no copy for each new server. */
@@ -13,11 +14,13 @@ final class DirectoryTransfer implements Connection.StreamWorker {
     private final List<byte[]> records;
     private final LongConsumer sentBytesListener;
     private int sentCount;
+    private long remainingBytes;
 
     DirectoryTransfer(Connection connection, List<byte[]> records, LongConsumer sentBytesListener) {
         this.connection = connection;
         this.records = records;
         this.sentBytesListener = sentBytesListener;
+        remainingBytes = countBytes(records);
     }
 
     /** Skips the unsent records. */
@@ -30,13 +33,24 @@ final class DirectoryTransfer implements Connection.StreamWorker {
         return sentCount < records.size();
     }
 
+    /** Many new servers can share a link, so their copies wait for grants, as gaps do. */
+    @Override
+    public int getPriority() {
+        return connection.isPeerNew ? OutboundWork.getGapPriority(remainingBytes) : LIVE;
+    }
+
     @Override
     public long runSlice() {
         List<byte[]> slice = records.subList(sentCount, Math.min(records.size(), sentCount + RECORDS_PER_MESSAGE));
         sentCount += slice.size();
         connection.sendMessage(new DirectoryRecords(slice));
-        sentBytesListener.accept(
-                slice.stream().mapToLong(record -> record.length).sum());
+        long byteCount = countBytes(slice);
+        remainingBytes -= byteCount;
+        sentBytesListener.accept(byteCount);
         return slice.size();
+    }
+
+    private static long countBytes(List<byte[]> records) {
+        return records.stream().mapToLong(record -> record.length).sum();
     }
 }

@@ -119,6 +119,10 @@ final class Liveness {
         return lastPingMillis;
     }
 
+    long computeRetrySlackMillis() {
+        return timeout.computeRetrySlackMillis(lastHeardMillis);
+    }
+
     long getCongestionMillis() {
         return timeout.getCongestionMillis(scheduler.getNow());
     }

@@ -68,6 +68,9 @@ public final class Peer {
     int dialCount;
     int failureCount;
 
+    /** See {@link ResponseTimeout#computeRetrySlackMillis}. An unanswered dial shows a cut, and clears it. */
+    long retrySlackMillis;
+
     /** Selects the address of the next dial: the one that last answered, or the next after each failure. */
     int addressIndex;
 
@@ -391,7 +394,8 @@ public final class Peer {
     }
 
     void recordRoundTrip(int millis, long now) {
-        path.recordRoundTrip(millis, failureCount > 0, now);
+        // The peer can reconnect before the connection that an outage has silenced times out.
+        path.recordRoundTrip(millis, failureCount > 0 || (connection != null && connection.isLate()), now);
         updateDistance();
     }
 

@@ -310,8 +310,8 @@ public final class PeerManager {
                 case Ping _, Pong _, Message.LinkControl _, Unknown _ -> 0;
                 case Hello hello -> handleHello(connection, hello);
                 case DirectoryDigest digest -> gossip.handleDigest(connection, digest);
-                case DirectorySummary summary -> directory.handleSummary(connection, summary);
-                case DirectoryRecords records -> directory.handleRecords(records);
+                case DirectorySummary summary -> gossip.handleSummary(connection, summary);
+                case DirectoryRecords records -> directory.handleRecords(connection, records);
                 default -> listener.onMessage(connection, message);
             };
         } catch (MalformedDataException e) {
@@ -397,6 +397,7 @@ public final class PeerManager {
         }
         ResponseTimeout timeout = new ResponseTimeout(
                 peer.path, PeerCounts.countPeers(directory.getPeers()).getSmallerSideCount(), scheduler.getNow());
+        timeout.setRetrySlackMillis(peer.retrySlackMillis);
         Connection connection =
                 new Connection(connectionId, peer, certificate, outbound, timeout, connectionOwner, scheduler);
         connections.put(connectionId, connection);
@@ -416,6 +417,7 @@ public final class PeerManager {
         connections.remove(connection.id);
         connection.markClosed();
         peer.connection = null;
+        peer.retrySlackMillis = failed && !peer.isRelayed() ? connection.liveness.computeRetrySlackMillis() : 0;
         planner.recordDisconnected(peer);
         if (failed) {
             peer.recordFailure(scheduler.getNow(), scheduler.getWallMillis());
@@ -431,7 +433,7 @@ public final class PeerManager {
                 && context.settings().site().isEmpty()) {
             connections.values().forEach(this::sendHello);
         }
-        if (!yieldsToHeal() && sites.isAtHub(directory.getPeers())) {
+        if (!yieldsToHeal() && sites.isAtHub(directory.getPeers(), scheduler.getNow())) {
             directory.markAsHub();
         }
         if (connections.isEmpty()) {

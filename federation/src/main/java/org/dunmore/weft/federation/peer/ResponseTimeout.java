@@ -16,6 +16,9 @@ final class ResponseTimeout {
     /** On a LAN, a late response means a busy or paused peer, not a queue. */
     private static final long MAX_LAN_SLACK_MILLIS = 3000;
 
+    /** A peer that is heard only this soon after a connection opens has sent its {@code Hello}, and may be too busy for more. */
+    private static final long HELLO_WINDOW_MILLIS = 1000;
+
     private static final int SLACK_FACTOR = 3;
     private static final long FIRST_CONGESTION_MILLIS = 1500;
     private static final int CONGESTION_GROWTH_FACTOR = 3;
@@ -32,6 +35,7 @@ final class ResponseTimeout {
     private final PathEstimator path;
     private final long openedMillis;
     private long initialSlackMillis;
+    private long retrySlackMillis;
     private long receivedBytes;
     private long slackMillis;
     private long congestionMillis;
@@ -45,13 +49,29 @@ final class ResponseTimeout {
         recordLateness(path.getRoundTripMillis(), now);
     }
 
+    /** Extends the timeout by a result of {@link #computeRetrySlackMillis}. A response is overdue as early as without it. */
+    void setRetrySlackMillis(long millis) {
+        retrySlackMillis = millis;
+    }
+
+    /**
+     * Returns the slack for the next connection after this one has failed. If the peer fell silent right after the
+     * handshake, the timeout doubles: that peer is busy, and each new handshake adds to its load.
+     */
+    long computeRetrySlackMillis(long lastHeardMillis) {
+        return lastHeardMillis - openedMillis < HELLO_WINDOW_MILLIS + retrySlackMillis
+                ? Math.min(MAX_SLACK_MILLIS, 2 * retrySlackMillis + MIN_TIMEOUT_MILLIS)
+                : 0;
+    }
+
     /** Returns the time within which this server responds. */
     long getAcknowledgeDelayMillis(long now) {
         return Math.max(ACKNOWLEDGE_DELAY_MILLIS, batchInterval.getOwnDelayMillis(now));
     }
 
     long getTimeoutMillis(long now) {
-        return getBaseTimeoutMillis() + getTotalSlackMillis(now);
+        return getBaseTimeoutMillis()
+                + Math.max(getTotalSlackMillis(now), computeDecay(retrySlackMillis, now - openedMillis));
     }
 
     /** Returns {@link #getTimeoutMillis} without the slack of late responses, which earlier cuts may have caused. */

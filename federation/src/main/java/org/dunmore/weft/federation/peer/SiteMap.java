@@ -17,6 +17,8 @@ public final class SiteMap {
     /** A transfer has left slow start after this many periods, and a pause of one period ends it. */
     private static final int SLOW_START_PERIODS = 2;
 
+    private static final long SITE_DISCOVERY_MILLIS = 20_000;
+
     public static final int MAX_CAMP_SIZE = 3;
     public static final int MIN_LARGE_SITE_SIZE = 8;
 
@@ -89,10 +91,10 @@ public final class SiteMap {
     }
 
     /** Returns whether this server's site is large, and it is connected to at least two camps among {@code peers}. */
-    boolean isAtHub(Collection<Peer> peers) {
+    boolean isAtHub(Collection<Peer> peers, long now) {
         return ownSiteSize >= MIN_LARGE_SITE_SIZE
                 && peers.stream()
-                                .filter(peer -> peer.isConnected()
+                                .filter(peer -> hasFoundSite(peer, now)
                                         && peer.isShared()
                                         && !peer.getSite().isEmpty()
                                         && getSiteSize(peer) <= MAX_CAMP_SIZE)
@@ -100,6 +102,13 @@ public final class SiteMap {
                                 .distinct()
                                 .count()
                         > 1;
+    }
+
+    /** Until a server has the directory and has met its neighbors, it names a site of its own, as a camp does. */
+    private static boolean hasFoundSite(Peer peer, long now) {
+        return peer.connection != null
+                && !peer.connection.isPeerNew
+                && now - peer.connection.openedMillis >= SITE_DISCOVERY_MILLIS;
     }
 
     /** Returns how many servers are known to be at the site of {@code peer}. */

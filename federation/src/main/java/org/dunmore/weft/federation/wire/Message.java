@@ -72,9 +72,17 @@ public sealed interface Message {
     /** The XOR of the hashes of the sender's directory records. A difference is answered by a summary. */
     record DirectoryDigest(long digest, int recordCount) implements Message {}
 
-    /** The hashes of the sender's directory records. Answered by the records that it lacks. */
-    record DirectorySummary(List<Long> hashes) implements Message {
+    /**
+     * The hashes of the sender's directory records. Answered by the records that it lacks.
+     *
+     * @param limited whether a receiver that has many more records answers with its digest instead
+     */
+    record DirectorySummary(List<Long> hashes, boolean limited) implements Message {
         public static final int MAX_HASHES = 32_768;
+
+        public DirectorySummary(List<Long> hashes) {
+            this(hashes, false);
+        }
     }
 
     /** For each bucket of room IDs, a digest of the tips of the silent rooms that the sender regards as shared. */

@@ -83,7 +83,12 @@ public final class MessageCodec {
                     out.writeVarint(m.recordCount());
                 }
             }
-            case DirectorySummary m -> out.writeByte(4).writeList(m.hashes(), (hash, w) -> w.writeLong(hash));
+            case DirectorySummary m -> {
+                out.writeByte(4).writeList(m.hashes(), (hash, w) -> w.writeLong(hash));
+                if (m.limited()) {
+                    out.writeBoolean(true);
+                }
+            }
             case DirectoryRecords m -> out.writeByte(5).writeList(m.records(), (bytes, w) -> w.writeSizedBytes(bytes));
             case PackChunk m ->
                 out.writeByte(6)
@@ -228,7 +233,9 @@ public final class MessageCodec {
             case 2 -> new Pong(in.readBoolean());
             case 3 -> new DirectoryDigest(in.readLong(), in.getRemaining() > 0 ? in.readVarint() : 0);
             case 4 ->
-                new DirectorySummary(in.readList(DirectorySummary.MAX_HASHES, "hash count", ByteReader::readLong));
+                new DirectorySummary(
+                        in.readList(DirectorySummary.MAX_HASHES, "hash count", ByteReader::readLong),
+                        in.getRemaining() > 0 && in.readBoolean());
             case 5 ->
                 new DirectoryRecords(in.readList(
                         DirectoryRecords.MAX_RECORDS,

@@ -36,6 +36,11 @@ class BulkSenderTest {
         }
 
         @Override
+        public boolean isPeerNew() {
+            return false;
+        }
+
+        @Override
         public String getLinkName() {
             return "camp";
         }

@@ -197,6 +197,12 @@ class MessageCodecTest {
     }
 
     @Test
+    void roundTripsALimitedSummary() {
+        Message message = new DirectorySummary(List.of(1L), true);
+        assertThat(MessageCodec.decode(MessageCodec.encode(message))).isEqualTo(message);
+    }
+
+    @Test
     void skipsMessagesAndFieldsOfLaterVersions() {
         assertThat(MessageCodec.decode(new byte[] {(byte) 250, 1, 2, 3})).isEqualTo(new Unknown(250));
         for (Message message : messages) {

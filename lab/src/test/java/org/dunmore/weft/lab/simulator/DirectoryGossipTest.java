@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message.Busy;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.Message.DirectorySummary;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryGossipTest {
     private static final int SERVER_COUNT = 20;
@@ -26,12 +31,7 @@ class DirectoryGossipTest {
         newServer.setSeeds(others.subList(0, 3));
         others.forEach(SimulatedServer::start);
         simulation.runFor(10_000);
-        AtomicInteger recordCount = new AtomicInteger();
-        simulation.addFrameListener((_, target, frame) -> {
-            if (target.equals(newServer) && MessageCodec.decode(frame) instanceof DirectoryRecords message) {
-                recordCount.addAndGet(message.records().size());
-            }
-        });
+        AtomicInteger recordCount = countRecords(simulation, (_, target) -> target.equals(newServer));
 
         newServer.start();
         simulation.runFor(15_000);
@@ -48,18 +48,102 @@ class DirectoryGossipTest {
         simulation.getNetwork().addLink(others, List.of(newServer), 32_000, 600, 0);
         others.forEach(SimulatedServer::start);
         simulation.runFor(10_000);
-        AtomicInteger recordCount = new AtomicInteger();
-        simulation.addFrameListener((source, _, frame) -> {
-            if (source.equals(newServer) && MessageCodec.decode(frame) instanceof DirectoryRecords message) {
-                recordCount.addAndGet(message.records().size());
-            }
-        });
+        AtomicInteger recordCount = countRecords(simulation, (source, _) -> source.equals(newServer));
 
         newServer.start();
         simulation.runFor(60_000);
 
         assertThat(newServer.getNode().getPeerStatuses()).hasSameSizeAs(others);
         assertThat(recordCount).hasValueLessThan(others.size() / 2);
+    }
+
+    /**
+     * The seeds' first digests name one record, and they know all servers by the time that they read the summaries. At the
+     * higher {@code cpuCostFactor}, the handshakes alone take them longer than a response timeout.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {24, 64})
+    void serversThatStartAtOnceTakeOneCopyFromBusySeeds(int cpuCostFactor) {
+        int serverCount = 100;
+        Simulation simulation = new Simulation(1, serverCount);
+        List<SimulatedServer> servers = simulation.getServers();
+        simulation.getNetwork().addLink(servers.subList(0, 3), servers.subList(3, serverCount), 1_000_000_000, 10, 0);
+        servers.forEach(server -> server.setCpuCostFactor(cpuCostFactor));
+        AtomicInteger recordCount = countRecords(simulation, (_, _) -> true);
+
+        servers.forEach(SimulatedServer::start);
+        simulation.runUntil(
+                () -> servers.stream()
+                        .allMatch(server -> server.getNode().getPeerStatuses().size() == serverCount - 1),
+                Simulation.CONVERGENCE_MILLIS,
+                () -> "a directory is incomplete");
+        simulation.runFor(5000);
+
+        assertThat(recordCount).hasValueLessThan(serverCount * serverCount * 3 / 2);
+    }
+
+    /** The new server turns to the second seed while the first is paused. */
+    @Test
+    void lateSourceIsToldToStopItsTransfer() {
+        Simulation simulation = new Simulation(1, 6 * SERVER_COUNT);
+        SimulatedServer newServer = simulation.getServers().getLast();
+        List<SimulatedServer> others = simulation.getServers().subList(0, newServer.getIndex());
+        simulation.getNetwork().addLink(others, List.of(newServer), 64_000, 200, 0);
+        newServer.setSeeds(others.subList(0, 2));
+        others.forEach(SimulatedServer::start);
+        simulation.runFor(10_000);
+        AtomicBoolean hasPaused = new AtomicBoolean();
+        simulation.addFrameListener((source, target, frame) -> {
+            if (source.equals(newServer)
+                    && MessageCodec.decode(frame) instanceof DirectorySummary
+                    && !hasPaused.getAndSet(true)) {
+                simulation.scheduleAction(0, () -> target.getProcess().setPaused(true));
+                simulation.scheduleAction(2500, () -> target.getProcess().setPaused(false));
+            }
+        });
+        AtomicInteger recordCount = countRecords(simulation, (_, target) -> target.equals(newServer));
+
+        newServer.start();
+        simulation.runFor(25_000);
+
+        assertThat(newServer.getNode().getPeerStatuses()).hasSameSizeAs(others);
+        assertThat(recordCount).hasValueLessThan(others.size() * 3 / 2);
+    }
+
+    @Test
+    void newServersBehindOneThinLinkAllJoin() {
+        Simulation simulation = new Simulation(1, 46);
+        simulation.disableEventChecks();
+        List<SimulatedServer> others = simulation.getServers().subList(0, 30);
+        List<SimulatedServer> newServers = simulation.getServers().subList(30, 46);
+        simulation.getNetwork().addLink(others, newServers, 128_000, 400, 0);
+        others.forEach(SimulatedServer::start);
+        simulation.runFor(3000);
+        RoomId roomId = simulation.createRoom(others.subList(0, 10));
+        newServers.forEach(SimulatedServer::start);
+        simulation.runFor(3000);
+
+        List<CompletableFuture<EventId>> joins = newServers.stream()
+                .map(server -> simulation.getUser(server.getIndex()).joinRoom(roomId, others.getFirst()))
+                .toList();
+
+        simulation.runUntil(
+                () -> joins.stream().allMatch(CompletableFuture::isDone),
+                Simulation.CONVERGENCE_MILLIS,
+                () -> "a join has no response");
+        assertThat(joins).allSatisfy(join -> assertThat(join).isCompleted());
+    }
+
+    /** Returns a running count of the directory records in the frames whose source and target pass {@code filter}. */
+    private static AtomicInteger countRecords(
+            Simulation simulation, BiPredicate<SimulatedServer, SimulatedServer> filter) {
+        AtomicInteger recordCount = new AtomicInteger();
+        simulation.addFrameListener((source, target, frame) -> {
+            if (filter.test(source, target) && MessageCodec.decode(frame) instanceof DirectoryRecords message) {
+                recordCount.addAndGet(message.records().size());
+            }
+        });
+        return recordCount;
     }
 
     /** Long addresses give 100 descriptors the size of 700 usual ones. Each wipe of the last server costs another copy. */

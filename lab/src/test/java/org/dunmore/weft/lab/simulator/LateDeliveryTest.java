@@ -115,7 +115,7 @@ class LateDeliveryTest {
     /** Half of 80 servers join across 256 kbit/s at once. The random seeds have such joins too, but depend on timing. */
     @Test
     @ExpectedToFail(
-            value = "each new server takes its own copy of the directory, and connections time out behind those",
+            value = "each new server takes its own handshakes and history across the link, which take over a minute",
             withExceptions = AssertionError.class)
     void joinsOverACongestedLinkGetAResponseWithinAMinute() {
         Simulation simulation = new Simulation(1, 80);

@@ -15,7 +15,6 @@ import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1 has lost data, and another server that may hold it answers late or not at all. */
 class UncomparedServerTest {
@@ -155,9 +154,6 @@ class UncomparedServerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the proof waits behind the whole gap on a path that was measured as a LAN",
-            withExceptions = AssertionError.class)
     void unusedSendPermitDoesNotKeepARoomFromWaitingAfterALanBecomesThin() {
         simulation.setRoomVersion(RoomVersion.WEFT_2);
         assertSendWaitsDespiteAPermit(this::addThinLink);

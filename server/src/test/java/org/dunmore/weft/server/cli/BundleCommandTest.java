@@ -277,7 +277,8 @@ class BundleCommandTest extends FederationFixture {
             throw new IllegalStateException("bob has no invite that names #ward:north");
         }
 
-        assertThat(bob.post("/join/%23ward:north", Map.of()).get("room_id").stringValue()).isEqualTo(roomId);
+        assertThat(bob.post("/join/%23ward:north", Map.of()).get("room_id").stringValue())
+                .isEqualTo(roomId);
     }
 
     /** No server has an address, so only its seeds let south reach another. */

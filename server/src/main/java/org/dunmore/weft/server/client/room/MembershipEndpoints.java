@@ -147,9 +147,7 @@ public final class MembershipEndpoints {
                 ? memberships
                         .pendingJoins
                         .failIfLeft(
-                                session.userId(),
-                                resolveAlias(target, session.userId()),
-                                Aliases.ResolvedAlias::roomId)
+                                session.userId(), resolveAlias(target, session.userId()), Aliases.ResolvedAlias::roomId)
                         .thenCompose(resolved -> joinRoom(request, session, resolved.roomId(), resolved.servers())
                                 .thenApply(response -> {
                                     aliases.recordJoin(target, resolved.roomId());
