@@ -11,13 +11,42 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a server knows of the logs of its previous keys. A log is unlocked while its records are accepted, and closed for
- * good afterwards, because its key may have been stolen. A log without a row is locked.
+ * good afterwards, because its key may have been stolen. A log without a row is locked, unless this disk has <em>replaced</em>
+ * it: it holds all its records, and closes it once the replicas hold the new log. Only this disk knows that, so a loss locks it.
  */
 public record PreviousLogs(ReplicatedStore store) {
     private static final byte[] HEADER_PREFIX = Table.LOG_ID.createKey(1);
 
+    private static final byte[] REPLACED_PREFIX = Table.LOG_ID.createKey(2);
+
+    /** Exists from a known or suspected loss until the replicas have returned all records, including those of uploads. */
+    private static final byte[] RETURNING_KEY = Table.LOG_ID.createKey(3);
+
     public boolean isLocked(long logId) {
-        return store.get(createKey(logId)) == null;
+        return store.get(createKey(logId)) == null && store.get(createLocalKey(REPLACED_PREFIX, logId)) == null;
+    }
+
+    /** Returns whether a replica may hold records that this disk has lost, so that a new key must not replace the log. */
+    public boolean isReturning() {
+        return store.get(RETURNING_KEY) != null;
+    }
+
+    public void setReturning(boolean isReturning) {
+        if (isReturning && !isReturning()) {
+            store.put(RETURNING_KEY, new byte[0]);
+        } else if (!isReturning && isReturning()) {
+            store.delete(RETURNING_KEY);
+        }
+    }
+
+    public List<Long> listReplacedLogIds() {
+        return store.listKeys(REPLACED_PREFIX).stream()
+                .map(key -> ByteReader.getLong(key, REPLACED_PREFIX.length))
+                .toList();
+    }
+
+    void markReplaced(long logId) {
+        store.put(createLocalKey(REPLACED_PREFIX, logId), new byte[0]);
     }
 
     public List<Long> listUnlockedLogIds() {
@@ -56,12 +85,7 @@ public record PreviousLogs(ReplicatedStore store) {
     public void storeHeader(LogHeader header) {
         ByteWriter value = new ByteWriter().writeSizedBytes(header.wrappedSecret());
         header.certificate().writeTrusted(value);
-        store.put(
-                new ByteWriter()
-                        .writeBytes(HEADER_PREFIX)
-                        .writeLong(header.getLogId())
-                        .toByteArray(),
-                value.toByteArray());
+        store.put(createLocalKey(HEADER_PREFIX, header.getLogId()), value.toByteArray());
     }
 
     public List<LogHeader> listStoredHeaders() {
@@ -76,10 +100,16 @@ public record PreviousLogs(ReplicatedStore store) {
 
     public void lockLog(long logId) {
         store.delete(createKey(logId));
+        store.delete(createLocalKey(REPLACED_PREFIX, logId));
     }
 
     public void closeLog(long logId) {
         store.put(createKey(logId), new byte[0]);
+        store.delete(createLocalKey(REPLACED_PREFIX, logId));
+    }
+
+    private static byte[] createLocalKey(byte[] prefix, long logId) {
+        return new ByteWriter().writeBytes(prefix).writeLong(logId).toByteArray();
     }
 
     private static byte[] createKey(long logId) {

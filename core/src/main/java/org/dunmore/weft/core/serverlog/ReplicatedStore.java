@@ -87,8 +87,11 @@ public final class ReplicatedStore implements KeyValueStore {
         Long storedLogId = LogImport.findLogId(store);
         RowVersion versionAfterLoss = storedLogId == null ? RowVersion.RESTORED : RowVersion.SALVAGED;
         index = LogImport.openIndex(store, cipher, lossKnown ? versionAfterLoss : RowVersion.UPGRADED);
-        if (storedLogId != null && storedLogId != cipher.getLogId() && !lossKnown) {
-            new PreviousLogs(this).closeLog(storedLogId);
+        PreviousLogs previousLogs = new PreviousLogs(this);
+        if (lossKnown) {
+            previousLogs.listReplacedLogIds().forEach(previousLogs::lockLog);
+        } else if (storedLogId != null && storedLogId != cipher.getLogId() && !previousLogs.isReturning()) {
+            previousLogs.markReplaced(storedLogId);
             replacedLogId = storedLogId;
         }
         if (lossKnown) {
@@ -173,7 +176,7 @@ public final class ReplicatedStore implements KeyValueStore {
         return writerId;
     }
 
-    /** Returns the log that this start has closed, because the server has a new key and no known loss. */
+    /** Returns the log that this start has replaced, because the server has a new key and no known loss. */
     public @Nullable Long findReplacedLogId() {
         return replacedLogId;
     }

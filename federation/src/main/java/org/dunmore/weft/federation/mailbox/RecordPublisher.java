@@ -137,9 +137,16 @@ final class RecordPublisher {
         unnotifiedOrigins.clear();
     }
 
-    /** Any start may follow a rollback of the volume, which only a replica can rule out. */
+    /**
+     * Any start may follow a rollback of the volume, which only a replica can rule out. After a replacement of the key none
+     * can, and the undelivered records of the old key are void, so only the comparison of rooms is awaited.
+     */
     private boolean hasAllRows() {
-        return !context.serverLog().mayBeRolledBack() && !context.serverLog().mayLackRows();
+        return !context.serverLog().mayLackRows()
+                && (!context.serverLog().mayBeRolledBack()
+                        || (context.serverLog().isKeyReplaced()
+                                && recovery.isReady(null)
+                                && !recovery.isLossSuspected()));
     }
 
     private void updateRecord(String userId) {

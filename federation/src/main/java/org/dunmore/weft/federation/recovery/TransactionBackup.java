@@ -456,7 +456,10 @@ final class TransactionBackup {
         return members.isEmpty() ? selectConnections(replicas::contains) : members;
     }
 
-    /** Among equally near peers the busiest connections come first, since they most likely carry the event too. */
+    /**
+     * A single near holder gets a far one beside it, because it can stall while the event leaves the site. Among equally near
+     * peers the busiest connections come first, since they most likely carry the event too.
+     */
     private List<Connection> selectConnections(Predicate<Peer> isHolder) {
         List<Connection> members = new ArrayList<>(NEAR_HOLDER_COUNT + 1);
         for (Connection connection : connections) {
@@ -471,7 +474,7 @@ final class TransactionBackup {
                 }
             }
         }
-        return !members.isEmpty() && members.getLast().getPeer().isShared() ? members.subList(0, 1) : members;
+        return !members.isEmpty() && members.getFirst().getPeer().isShared() ? members.subList(0, 1) : members;
     }
 
     private static boolean isBetterHolder(Connection candidate, Connection other) {

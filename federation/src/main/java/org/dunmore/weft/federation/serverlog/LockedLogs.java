@@ -40,6 +40,7 @@ public final class LockedLogs {
     private final Map<Long, LogHeader> lostHeaders = new HashMap<>();
 
     private @Nullable Long replacedLogId;
+    private boolean hasReplacedLog;
     private long unlockedMillis = Scheduler.DISTANT_PAST;
 
     LockedLogs(NodeContext context, Runnable unlockListener) {
@@ -47,6 +48,7 @@ public final class LockedLogs {
         this.context = context;
         previousLogs = new PreviousLogs(context.store());
         replacedLogId = context.store().findReplacedLogId();
+        hasReplacedLog = !previousLogs.listReplacedLogIds().isEmpty();
         previousLogs.listStoredHeaders().forEach(header -> lostHeaders.put(header.getLogId(), header));
     }
 
@@ -80,7 +82,7 @@ public final class LockedLogs {
     }
 
     /**
-     * Locks the log that this start has closed if the disk may be old, and closes the unlocked logs once nothing can return.
+     * Locks the log that this start has replaced if the disk may be old, and closes the unlocked logs once nothing can return.
      * Only with {@code hasLostRows} does a locked log suspend credentials, because a moved data directory is a suspected loss too.
      */
     void reviewLogs(long uptimeMillis, boolean lossSuspected, boolean hasLostRows, boolean recoveryFinished) {
@@ -100,6 +102,26 @@ public final class LockedLogs {
         if (recoveryFinished
                 && Math.min(uptimeMillis, context.scheduler().getNow() - unlockedMillis) > MIN_UNLOCKED_MILLIS) {
             previousLogs.listUnlockedLogIds().forEach(previousLogs::closeLog);
+        }
+    }
+
+    /** Call it once the replicas hold the whole current log. An earlier closure could return without the records that justify it. */
+    void closeReplacedLogs() {
+        if (hasReplacedLog) {
+            hasReplacedLog = false;
+            previousLogs.listReplacedLogIds().forEach(previousLogs::closeLog);
+        }
+    }
+
+    /** Returns whether the key was replaced on a disk without a sign of a loss, and the replicas still lack the new log. */
+    boolean hasReplacedLog() {
+        return hasReplacedLog;
+    }
+
+    /** Stores whether a loss has begun, or all its records have returned. */
+    void recordLossState(boolean hasLoss, boolean hasAllRecords) {
+        if (hasLoss || hasAllRecords) {
+            previousLogs.setReturning(!hasAllRecords);
         }
     }
 

@@ -179,6 +179,11 @@ final class Replica {
         return heldLogAtFirstContact && !hasReturned(includesChunks) && scheduler.getNow() >= pausedUntilMillis;
     }
 
+    /** Returns whether this run has merged every record of the peer's copies, including the chunks of uploads. */
+    boolean hasReturnedUploads() {
+        return uploadsMerged;
+    }
+
     boolean isReturningUploads() {
         return heldLogAtFirstContact && !uploadsMerged && peer.isConnected() && !hasFailed();
     }

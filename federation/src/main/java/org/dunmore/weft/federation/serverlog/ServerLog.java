@@ -250,6 +250,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     }
 
     @Override
+    public boolean isKeyReplaced() {
+        return lockedLogs.hasReplacedLog();
+    }
+
+    @Override
     public boolean awaitsRecoveryKey() {
         return lockedLogs.hidesLostRows();
     }
@@ -428,13 +433,36 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         }
         updateRoster();
         archive.reviewRooms(updateQuota());
+        boolean hasAllRecords = hasAllRecords();
+        lockedLogs.recordLossState(recovery.findLossId() != null, hasAllRecords);
         lockedLogs.reviewLogs(
                 now - startMillis,
                 recovery.isLossSuspected(),
                 recovery.isLossSuspected()
                         && (startedEmpty || recovery.getStatus().dataLoss() != null),
-                isVerified() && !uploadBudget.areUploadsReturning());
+                hasAllRecords);
+        if (areReplicasSyncedSince(startMillis)) {
+            lockedLogs.closeReplacedLogs();
+        }
         alarm.wakeAfter(busy || !hasReportedAllAnswers ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
+    }
+
+    /** Uploads return after the recovery has finished, also across a restart or a cut. */
+    private boolean hasAllRecords() {
+        return isVerified()
+                && !uploadBudget.areUploadsReturning()
+                && replicas.values().stream()
+                        .filter(replica -> roster.containsPeer(replica.peer))
+                        .allMatch(replica ->
+                                replica.hasReturnedUploads() || completeness.isAbandoned(replica.peer.getName()));
+    }
+
+    private boolean areReplicasSyncedSince(long millis) {
+        long requiredMillis = Math.max(millis, archive.getLastRewriteMillis());
+        return !archive.isRewriting()
+                && streamSelected().anyMatch(replica -> replica.getSyncedMillis() > requiredMillis)
+                && streamSelected()
+                        .allMatch(replica -> replica.getSyncedMillis() > requiredMillis || replica.hasFailed());
     }
 
     /** The comparison of rooms dials the servers that it awaits, but it accepts a bundle, which carries no log. */
@@ -561,12 +589,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
         @Override
         public boolean isReplicatedSince(long millis) {
-            long requiredMillis = Math.max(millis, archive.getLastRewriteMillis());
-            return mayDelete()
-                    && !lockedLogs.mayReopenLog()
-                    && streamSelected().anyMatch(replica -> replica.getSyncedMillis() > requiredMillis)
-                    && streamSelected()
-                            .allMatch(replica -> replica.getSyncedMillis() > requiredMillis || replica.hasFailed());
+            return !lockedLogs.mayReopenLog() && areReplicasSyncedSince(millis);
         }
 
         @Override

@@ -42,6 +42,11 @@ public interface ServerLogGate {
      */
     boolean mayBeRolledBack();
 
+    /** Returns whether this disk has replaced the previous key's log with its own rows, which no replica can then contradict. */
+    default boolean isKeyReplaced() {
+        return false;
+    }
+
     /** Returns whether this disk has lost data, and the log of a previous key, which may revoke its credentials, is locked. */
     boolean awaitsRecoveryKey();
 

@@ -405,6 +405,22 @@ class MailboxTest {
     }
 
     @Test
+    void keysThatChangedInASplitCrossInABundleAfterAReplacementOfTheKey() {
+        startServers();
+        mail.publishKeys(3, "lost phone");
+        simulation.runFor(30_000);
+        simulation.getNetwork().isolateServer(simulation.getServer(3));
+        mail.publishKeys(3, "new phone");
+        simulation.runFor(10_000);
+
+        fixture.restartServer(3, SimulatedServer::replaceKey);
+        simulation.runFor(20_000);
+        BundleTransport.exchangeBundles(fixture, 3, 0);
+
+        assertThat(mail.hasCurrentKeys(0, 3)).isTrue();
+    }
+
+    @Test
     void serverThatAwaitsTheRecoveryKeyDoesNotDenyItsDevices() {
         replaceKeyAndWipePeer(true);
         BundleTransport.exchangeBundles(fixture, 0, 3);

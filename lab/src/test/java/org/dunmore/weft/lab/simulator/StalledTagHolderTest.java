@@ -8,9 +8,8 @@ import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Servers 0 and 1 share a site, so only server 1 gets the transaction tags of server 0. Server 2 is at another site. */
+/** Servers 0 and 1 share a site, so server 1 is the nearest holder of the transaction tags of server 0. Server 2 is at another site. */
 class StalledTagHolderTest {
     private static final byte[] TRANSACTION = Sha256.hash("transaction".getBytes(UTF_8));
 
@@ -23,9 +22,6 @@ class StalledTagHolderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a tag has no receipt, and no holder at another site",
-            withExceptions = AssertionError.class)
     void tagReturnsAfterAWipeIfTheOnlyNearMemberHasStalled() {
         assertTagReturns(true);
     }

@@ -154,6 +154,25 @@ class OutdatedDiskTest extends FederationFixture {
     }
 
     @Test
+    void restoreAfterAWipeAdmitsOnlyThePasswordsOfItsBackup() throws Exception {
+        JsonClient admin = federation.createAdminClient("north");
+        admin.post("/users", Map.of("username", "joseph", "password", PASSWORD));
+        runOn("north", "backup", directory.resolve("backup"));
+        admin.post("/users/reset_password", Map.of("username", "amina", "password", PASSWORD));
+        wipeAfterResetThatSouthMissed();
+
+        restoreNorth();
+        federation.stopServer("north");
+        federation.startServer("north");
+
+        assertThatThrownBy(() -> logIn("north")).hasMessageContaining("operator for a new password");
+        JsonClient client = new JsonClient(alice.baseUrl(), null);
+        assertThat(client.post("/login", Map.of("type", "m.login.password", "user", "joseph", "password", PASSWORD))
+                        .has("access_token"))
+                .isTrue();
+    }
+
+    @Test
     void rebuildAfterAWipeRevivesNoPassword() throws Exception {
         wipeAfterResetThatSouthMissed();
         federation.stopServer("north");

@@ -402,7 +402,8 @@ public final class Accounts {
         JsonNode passwordHash = findPasswordHash(userId);
         if (wipeMillis != null
                 && passwordHash != null
-                && passwordHash.path(WIPE_TIME).longValue(-1) != wipeMillis) {
+                && passwordHash.path(WIPE_TIME).longValue(-1) != wipeMillis
+                && !unverifiedAccounts.isBackupPassword(userId, passwordHash)) {
             throw ClientErrors.createCatchingUpError(
                     "passwords", "retry later, or ask the server's operator for a new password");
         }

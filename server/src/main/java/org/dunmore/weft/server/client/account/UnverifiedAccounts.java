@@ -19,7 +19,9 @@ import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -32,6 +34,11 @@ public final class UnverifiedAccounts {
 
     /** The key and the field of the row that marks every returned password as unverified. It is no user ID. */
     private static final String WIPE_KEY = "wipe_ts";
+
+    private static final String RESTORE_TIME = "restore_ts";
+
+    /** The field of a row whose key is {@link #WIPE_KEY} and a user ID. */
+    private static final String PASSWORD_DIGEST = "password_digest";
 
     private static final int ID_BYTES = 8;
     private static final byte[] JOIN_CONTENT = "{\"membership\":\"join\"}".getBytes(UTF_8);
@@ -49,22 +56,44 @@ public final class UnverifiedAccounts {
         if (dataLoss != null && dataLoss.cause() == DataLoss.Cause.EMPTY_DIRECTORY) {
             marks.put(JsonFields.createObject().put(WIPE_KEY, dataLoss.wallMillis()), WIPE_KEY);
         } else if (dataLoss != null && dataLoss.cause() == DataLoss.Cause.RESTORED_BACKUP) {
-            deleteWipe();
+            exemptBackupPasswords(dataLoss.wallMillis());
         }
         context.gateway().getServerLog().addCompletionListener(this::deleteWipe);
     }
 
-    /** Returns when this disk was found empty, until the server log is complete or a backup is restored. Later damage keeps it. */
+    /** Returns when this disk was found empty, until the server log is complete. Later damage and a restore keep it. */
     @Nullable
     Long findWipeMillis() {
         ObjectNode row = marks.find(WIPE_KEY);
         return row == null ? null : row.get(WIPE_KEY).longValue();
     }
 
-    private void deleteWipe() {
-        if (marks.contains(WIPE_KEY)) {
-            marks.delete(WIPE_KEY);
+    /** Returns whether {@code passwordHash} is the one of a backup that was restored since the wipe. */
+    boolean isBackupPassword(String userId, JsonNode passwordHash) {
+        ObjectNode row = marks.find(WIPE_KEY, userId);
+        return row != null && row.get(PASSWORD_DIGEST).stringValue().equals(Secrets.hashToken(passwordHash.toString()));
+    }
+
+    /** The first start after a restore runs it before the rows of the replaced data are merged. */
+    private void exemptBackupPasswords(long restoreMillis) {
+        ObjectNode wipe = marks.find(WIPE_KEY);
+        if (wipe == null || wipe.path(RESTORE_TIME).longValue(-1) == restoreMillis) {
+            return;
         }
+        deleteWipe();
+        for (ObjectNode account : new ReplicatedTable(context, Table.ACCOUNTS).listLocal()) {
+            String digest =
+                    Secrets.hashToken(account.path(AccountMerge.PASSWORD_HASH).toString());
+            marks.put(
+                    JsonFields.createObject().put(PASSWORD_DIGEST, digest),
+                    WIPE_KEY,
+                    account.get("user_id").stringValue());
+        }
+        marks.put(wipe.put(RESTORE_TIME, restoreMillis), WIPE_KEY);
+    }
+
+    private void deleteWipe() {
+        context.store().listKeys(marks.encodeKey(WIPE_KEY)).forEach(context.store()::delete);
     }
 
     /** Deletes the marks of a restored backup, because a later disk has written the same accounts' joins without them. */
