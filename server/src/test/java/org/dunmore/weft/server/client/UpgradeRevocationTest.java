@@ -352,9 +352,6 @@ class UpgradeRevocationTest extends UpgradeFixture {
 
     /** The bytes that the event loop allocates while a timer is due measure the work for which another user's send waits. */
     @Test
-    @ExpectedToFail(
-            value = "one task checks a write through all rooms of a chain",
-            withExceptions = AssertionError.class)
     void levelEditsInAChainOfUpgradesDelayNoOtherTask() {
         List<String> chainIds = new ArrayList<>();
         while (chainIds.size() < 8) {

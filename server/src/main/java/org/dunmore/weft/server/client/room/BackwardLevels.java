@@ -41,7 +41,7 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
         PowerLevels levels = room.getCurrentState().getPowerLevels();
         long level = levels.getUserLevel(userId);
         StateWrite kick = findKick(userId);
-        StateWrite winner = new EntryMerger(graph)
+        StateWrite winner = graph.getMerger()
                 .mergeRegister(CopiedRegister.createForEntry(entry))
                 .winner();
         if (kick != null && level > levels.getDefaultUserLevel()) {
@@ -68,7 +68,7 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
     private @Nullable StateWrite findKick(String userId) {
         StateEvent member = getReplacement().getCurrentState().get(EventTypes.MEMBER, userId);
         StateWrite write = member == null ? null : new StateWrite(getReplacement(), member);
-        return write != null && write.isKick() && write.findMark() == null && !new EntryMerger(graph).isRevoked(write)
+        return write != null && write.isKick() && write.findMark() == null && !graph.getMerger().isRevoked(write)
                 ? write
                 : null;
     }

@@ -118,7 +118,7 @@ final class EntryMerger {
     /** Returns the writes in the room of {@code index} that match {@code filter}, and that no other such write of that room follows. */
     static List<StateWrite> listRoomHeads(WriteIndex index, CopiedRegister register, Predicate<StateWrite> filter) {
         List<StateWrite> heads = new ArrayList<>();
-        Predicate<StateEvent> isUnfollowed = event -> heads.stream()
+        Predicate<StateEvent> isUnfollowed = event -> heads.isEmpty() || heads.stream()
                 .noneMatch(head ->
                         index.room.getStateGraph().includesEvent(head.event().getFrontierBefore(), event));
         LevelDocument.Entry entry = register.entry();

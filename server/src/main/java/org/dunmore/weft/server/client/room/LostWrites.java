@@ -102,7 +102,8 @@ final class LostWrites {
     }
 
     private void addDescription(StateWrite write, @Nullable String description) {
-        if (description != null) {
+        // A step that has exhausted its budget is repeated.
+        if (description != null && !descriptionsByWrite.getOrDefault(write, List.of()).contains(description)) {
             descriptionsByWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(description);
         }
     }
@@ -126,7 +127,7 @@ final class LostWrites {
     }
 
     private boolean isLost(CopiedRegister register, StateWrite write) {
-        EntryMerger merger = new EntryMerger(graph);
+        EntryMerger merger = graph.getMerger();
         StateWrite winner = merger.mergeRegister(register).winner();
         return (winner == null || !hasSameValue(register, winner, write)) && !merger.isSuperseded(register, write);
     }

@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.server.client.levels.LevelDocument;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the writes in the target of an upgrade that {@link SenderRights} revokes, and adds them to the keys and entries that may need a copy. */
 final class RevokedWrites {
@@ -18,11 +17,6 @@ final class RevokedWrites {
 
     /** The sum of the rooms' change counts for which {@link #checkedEventCount} holds. */
     private int checkedChangeCount;
-
-    /** Keeps the verdicts of a running scan while the sum of the rooms' lengths is {@link #scanRoomLength}. */
-    private @Nullable EntryMerger scanMerger;
-
-    private long scanRoomLength;
 
     RevokedWrites(UpgradeGraph graph) {
         this.graph = graph;
@@ -38,17 +32,12 @@ final class RevokedWrites {
             checkedChangeCount = changeCount;
             checkedEventCount = 0;
         }
-        scanMerger = null;
         return IntStream.range(checkedEventCount, index.getEventCount())::iterator;
     }
 
     /** Returns whether the event has a revoked write. */
     boolean checkEvent(int eventIndex) {
-        long roomLength =
-                graph.nodes.stream().mapToLong(node -> node.room().getLength()).sum();
-        EntryMerger merger = scanMerger != null && roomLength == scanRoomLength ? scanMerger : new EntryMerger(graph);
-        scanMerger = eventIndex + 1 < index.getEventCount() ? merger : null;
-        scanRoomLength = roomLength;
+        EntryMerger merger = graph.getMerger();
         List<StateWrite> writes =
                 index.listWrites(eventIndex).stream().filter(merger::isRevoked).toList();
         revokedEvents.set(eventIndex, !writes.isEmpty());
@@ -71,7 +60,7 @@ final class RevokedWrites {
 
     List<StateWrite> listRevokedWrites(int eventIndex) {
         return index.listWrites(eventIndex).stream()
-                .filter(new EntryMerger(graph)::isRevoked)
+                .filter(graph.getMerger()::isRevoked)
                 .toList();
     }
 }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.core.auth.PowerLevels;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * arrive after the write, or be undone. {@link CopySource} is the opposite direction. An instance is valid until one of the rooms changes.
  */
 final class SenderRights {
-    /** Bounds the recursion. A longer chain of grants is decided in parts, from its oldest end. */
-    private static final int MAX_GRANT_DEPTH = 32;
+    /** Bounds the checks of one recursion. More grants are decided in parts, from the oldest on, and a task can end between two parts. */
+    private static final int MAX_CHECKS_PER_PART = 4;
 
     /** A copy after this many of its key stays, so that two servers with different events of an old room cannot alternate without end. */
     private static final int MAX_REVOKED_COPIES = 32;
@@ -27,9 +28,14 @@ final class SenderRights {
     private final UpgradeGraph graph;
     private final EntryMerger merger;
     private final Map<StateWrite, Boolean> verdicts = new HashMap<>();
-    private int grantDepth;
 
-    /** The write at {@link #MAX_GRANT_DEPTH}, which must be decided before the running checks are repeated. */
+    /** The writes whose check is incomplete. Each depends on the one before it. */
+    private final Deque<StateWrite> pendingWrites = new ArrayDeque<>();
+
+    /** The checks that the running part has started, or 0 outside a part. */
+    private int checkCount;
+
+    /** The write beyond {@link #MAX_CHECKS_PER_PART}, which must be decided before the running checks are repeated. */
     private @Nullable StateWrite deferredWrite;
 
     SenderRights(UpgradeGraph graph, EntryMerger merger) {
@@ -39,17 +45,28 @@ final class SenderRights {
 
     /** Returns whether the sender of {@code write} lacked the right to it. A join is checked as if it had no invite. */
     boolean isRevoked(StateWrite write) {
-        if (graph.getNode(write.room()).predecessor() == null) {
+        if (graph.getNode(write.room()).predecessor() == null || write.getSenderLevel() == PowerLevels.INFINITE) {
             return false;
         }
-        if (grantDepth > 0 || verdicts.containsKey(write)) {
+        if (checkCount > 0) {
             return checkWrite(write);
         }
-        Deque<StateWrite> pendingWrites = new ArrayDeque<>(List.of(write));
+        decidePendingWrites();
+        if (!verdicts.containsKey(write)) {
+            pendingWrites.add(write);
+            decidePendingWrites();
+        }
+        return verdicts.getOrDefault(write, false);
+    }
+
+    private void decidePendingWrites() {
         while (!pendingWrites.isEmpty()) {
+            graph.budget.requireBudget();
             StateWrite pending = pendingWrites.getFirst();
             verdicts.remove(pending);
             var _ = checkWrite(pending);
+            graph.budget.chargeChecks(checkCount);
+            checkCount = 0;
             if (deferredWrite == null) {
                 pendingWrites.removeFirst();
             } else {
@@ -58,7 +75,6 @@ final class SenderRights {
                 deferredWrite = null;
             }
         }
-        return verdicts.getOrDefault(write, false);
     }
 
     /** The result has no meaning while {@link #deferredWrite} is set. */
@@ -67,15 +83,14 @@ final class SenderRights {
         if (knownVerdict != null || deferredWrite != null) {
             return Boolean.TRUE.equals(knownVerdict);
         }
-        if (grantDepth >= MAX_GRANT_DEPTH) {
+        if (checkCount >= MAX_CHECKS_PER_PART) {
             deferredWrite = write;
             return false;
         }
         // The provisional verdict ends a cycle, which forged marks can form.
         verdicts.put(write, false);
-        grantDepth++;
+        checkCount++;
         boolean verdict = lacksRight(write) && !isRepeatedCopy(write);
-        grantDepth--;
         if (deferredWrite == null) {
             verdicts.put(write, verdict);
         } else {
@@ -97,9 +112,6 @@ final class SenderRights {
     private boolean lacksRight(StateWrite write) {
         StateEvent event = write.event();
         RoomState before = write.room().getState(event.getFrontierBefore());
-        if (before.getPowerLevels().isCreator(event.getSender())) {
-            return false;
-        }
         if (StateWrite.isOwnMembership(event)) {
             return event.getMembership() == Membership.JOIN && isClosed(write) && !isPresent(write);
         }

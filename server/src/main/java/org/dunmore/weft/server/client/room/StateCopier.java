@@ -105,7 +105,7 @@ final class StateCopier {
     }
 
     private KeyChange findSettingChange(WriteIndex.Key key, @Nullable StateWrite current) {
-        EntryMerger merger = new EntryMerger(graph);
+        EntryMerger merger = graph.getMerger();
         EntryMerger.Result result = merger.mergeRegister(CopiedRegister.createForKey(key));
         StateWrite winner = result.winner();
         if (key.type().equals(EventTypes.ENCRYPTION) && !hasAlgorithm(winner)) {
@@ -179,7 +179,7 @@ final class StateCopier {
 
     /** An unban or a removal precedes an invite, so that a user who has not accepted that invite does not stay joined. */
     private KeyChange findMemberChange(WriteIndex.Key key, @Nullable StateWrite current) {
-        EntryMerger merger = new EntryMerger(graph);
+        EntryMerger merger = graph.getMerger();
         EntryMerger.Result ban = merger.mergeRegister(new CopiedRegister(CopiedRegister.Kind.BAN, key, null));
         EntryMerger.Result presence = merger.mergeRegister(new CopiedRegister(CopiedRegister.Kind.PRESENCE, key, null));
         StateWrite invitation = merger.mergeRegister(new CopiedRegister(CopiedRegister.Kind.INVITATION, key, null))
@@ -319,7 +319,7 @@ final class StateCopier {
         if (isUserEntry && state.getPowerLevels().isCreator(entry.name())) {
             return null;
         }
-        EntryMerger.Result result = new EntryMerger(graph).mergeRegister(CopiedRegister.createForEntry(entry));
+        EntryMerger.Result result = graph.getMerger().mergeRegister(CopiedRegister.createForEntry(entry));
         StateWrite winner = result.winner();
         Long level = winner != null ? winner.level() : isUserEntry ? findCreatorLevel(entry) : null;
         if (result.uncopiedRestrictions().isEmpty()

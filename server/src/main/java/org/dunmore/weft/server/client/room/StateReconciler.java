@@ -38,6 +38,9 @@ final class StateReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(StateReconciler.class);
     private static final int INDEX_BATCH_SIZE = 16;
 
+    private static final long CHECKS_PER_TASK = 4;
+    private static final int RESTARTS_PER_DOUBLING = 32;
+
     /** An unban, a kick and an invite. */
     private static final int MAX_COPIES_PER_KEY = 3;
 
@@ -66,7 +69,8 @@ final class StateReconciler {
 
     CompletableFuture<Void> copySnapshot(Room target, String upgraderId) {
         Run run = new Run(target, List.of(upgraderId));
-        return run.updateIndexes().thenCompose(_ -> run.reconcileKeys(run.copier.listSnapshotKeys()));
+        return run.updateIndexes().thenCompose(_ -> run.reconcileKeys(run.copier.listSnapshotKeys()))
+                .whenComplete((_, _) -> run.graph.releaseMerger());
     }
 
     boolean awaitsFiles() {
@@ -83,7 +87,8 @@ final class StateReconciler {
                 .thenCompose(_ -> run.reconcileRedactions())
                 .thenCompose(_ -> run.reconcileBackwardBans(room, upgraderId))
                 .thenCompose(_ -> run.reconcileBackwardLevels(room, upgraderId))
-                .thenCompose(_ -> run.reportLostWrites());
+                .thenCompose(_ -> run.reportLostWrites())
+                .whenComplete((_, _) -> run.graph.releaseMerger());
     }
 
     private UpgradeGraph getGraph(Room target) {
@@ -146,7 +151,7 @@ final class StateReconciler {
         private void withdrawRevokedUpgrade() {
             UpgradeLinks.Tombstone current = links.findTombstone(target);
             List<UpgradeLinks.Tombstone> tombstones = links.listTombstones(target);
-            EntryMerger merger = new EntryMerger(graph);
+            EntryMerger merger = graph.getMerger();
             if (current != null
                     && !tombstones.isEmpty()
                     && tombstones.stream()
@@ -295,12 +300,31 @@ final class StateReconciler {
         /** Runs each step when this server may author events in {@code room}. */
         private <T> CompletableFuture<Void> runSteps(Room room, Iterable<T> elements, Consumer<T> step) {
             return SlicedLoop.runSteps(
-                    context,
-                    elements,
-                    element -> services.rooms().prepareRoom(room.getId()).thenRun(() -> {
-                        updateIndexesNow();
-                        step.accept(element);
-                    }));
+                    context, elements, element -> runStep(room, () -> step.accept(element), 0));
+        }
+
+        /**
+         * Repeats {@code step} in further tasks until its budget suffices. A change of the rooms discards the verdicts, so the budget grows
+         * with {@code restartCount}. Otherwise frequent events could postpone a ban without end.
+         */
+        private CompletableFuture<Void> runStep(Room room, Runnable step, int restartCount) {
+            return services.rooms().prepareRoom(room.getId()).thenCompose(_ -> {
+                updateIndexesNow();
+                graph.budget.resetBudget(CHECKS_PER_TASK << (restartCount / RESTARTS_PER_DOUBLING));
+                try {
+                    step.run();
+                    return CompletableFuture.completedFuture(null);
+                } catch (CheckBudget.ExhaustedException e) {
+                    long version = graph.getVersion();
+                    return CompletableFuture.supplyAsync(
+                                    () -> graph.getVersion() == version ? restartCount : restartCount + 1, this::queueTask)
+                            .thenCompose(nextCount -> runStep(room, step, nextCount));
+                }
+            });
+        }
+
+        private void queueTask(Runnable task) {
+            context.backgroundTasks().appendTask(StateReconciler.class.getName(), task);
         }
 
         private void updateIndexesNow() {

@@ -23,9 +23,13 @@ final class UpgradeGraph {
     /** A room follows those whose writes reach it, so the target is the last. */
     final List<Node> nodes;
 
+    final CheckBudget budget = new CheckBudget();
+
     private final Map<RoomId, Node> nodesByRoomId = new HashMap<>();
     private final Map<RoomId, WriteIndex> indexes = new LinkedHashMap<>();
     private final Map<Room, Set<Room>> precedingRoomsByRoom = new HashMap<>();
+    private @Nullable EntryMerger merger;
+    private long mergerVersion;
 
     /**
      * One room of the graph.
@@ -137,6 +141,28 @@ final class UpgradeGraph {
     /** Returns the indexes in the order of {@link #nodes}. */
     List<WriteIndex> listIndexes() {
         return List.copyOf(indexes.values());
+    }
+
+    /** Returns a number that grows with each event of the rooms, and when an index reads one. */
+    long getVersion() {
+        return indexes.values().stream()
+                .mapToLong(index -> (long) index.room.getLength() + index.getEventCount())
+                .sum();
+    }
+
+    /** Returns a merger that shares its verdicts among all keys, until the {@linkplain #getVersion version} changes. It charges {@link #budget}. */
+    EntryMerger getMerger() {
+        long version = getVersion();
+        if (merger == null || version != mergerVersion) {
+            merger = new EntryMerger(this);
+            mergerVersion = version;
+        }
+        return merger;
+    }
+
+    /** An erasure can change a verdict without changing the version, so no merger outlasts a run. */
+    void releaseMerger() {
+        merger = null;
     }
 
     Node getTarget() {
