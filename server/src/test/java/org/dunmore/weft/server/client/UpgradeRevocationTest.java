@@ -480,6 +480,47 @@ class UpgradeRevocationTest extends UpgradeFixture {
         assertThat(readMembership(newId, member)).isNotEqualTo("ban");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ban", "kick"})
+    void userWhoseRemovalTheReplacementRefusesIsMoved(String action) {
+        String newId = removeGuestConcurrently(action, 75);
+
+        assertThat(readMembership(newId, guest)).isEqualTo("join");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the threshold's last value is read", withExceptions = AssertionError.class)
+    void thresholdThatIsLoweredAgainRefusesAConcurrentBan() {
+        String newId = removeGuestConcurrently("ban", 75, 50);
+
+        assertThat(readMembership(newId, guest)).isNotEqualTo("ban");
+    }
+
+    /** Returns a replacement whose threshold for {@code action} got each of {@code levels}, while the moderator removed the guest from the old room. */
+    private String removeGuestConcurrently(String action, int... levels) {
+        creator.changeMembership(roomId, "invite", guest.id).assertOk();
+        federation.exchangeEvents();
+        guest.joinRoom(roomId).assertOk();
+        federation.splitOff(east);
+        moderator.changeMembership(roomId, action, guest.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        IntStream.of(levels).forEach(level -> setThreshold(creator, newId, action, level));
+        federation.healSplit();
+        federation.awaitQuiescence();
+        return newId;
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the entries of users are repeated in the old room", withExceptions = AssertionError.class)
+    void lowerDefaultLevelOfTheReplacementBindsInTheOldRoom() {
+        setThreshold(creator, roomId, "users_default", 50);
+        setThreshold(creator, upgradeAndMove(roomId), "users_default", 0);
+        federation.awaitQuiescence();
+
+        assertThat(member.put("/rooms/" + roomId + "/state/" + TOPIC, "{'topic':'changed'}").status())
+                .isEqualTo(403);
+    }
+
     private String readMembership(String readRoomId, User user) {
         return readValue(readRoomId, "m.room.member/" + user.id, "/membership");
     }

@@ -214,7 +214,8 @@ final class StateCopier {
         } else {
             membership = Membership.INVITE;
             original = admission;
-            isNeeded = !isAdmitted && !isDeclined(key, admission);
+            restrictions = presenceWinner != null && presenceWinner.admitsUser() ? listUnseenRemovals(key) : List.of();
+            isNeeded = (!isAdmitted || !restrictions.isEmpty()) && !isDeclined(key, admission);
         }
         CopyContent content = CopyContent.createForMember(context, links, original, membership);
         KeyChange change = createKeyChange(
@@ -235,6 +236,22 @@ final class StateCopier {
             new CopyMark(change.copy.content.withObjectProperty(CopyMark.PROPERTY)).setPendingInvite();
         }
         return change;
+    }
+
+    /**
+     * Returns the ban or kick that is in force in the predecessor, if the user has a copied invite whose author had not seen it. The
+     * user's server moves them only by an invite that was written in spite of that removal.
+     */
+    private List<StateWrite> listUnseenRemovals(WriteIndex.Key key) {
+        StateEvent member = predecessor.getCurrentState().get(key.type(), key.stateKey());
+        CopyMark mark = new PendingMoves(context.store()).findInviteMark(target, key.stateKey());
+        return Stream.ofNullable(member)
+                .map(event -> new StateWrite(predecessor, event))
+                .filter(write -> mark != null
+                        && (write.isBanOrSeal() || write.isKick())
+                        && graph.getIndex(predecessor).concernsSuccessor(write)
+                        && !mark.coversWrite(write))
+                .toList();
     }
 
     /** A copy that omits less than this server would is current. So is one whose original has a redaction that the replacement refuses. */
