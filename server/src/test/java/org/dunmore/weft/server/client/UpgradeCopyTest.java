@@ -91,6 +91,16 @@ class UpgradeCopyTest extends UpgradeFixture {
     void encryptionIsNeverUndone() {
         federation.splitOff(north);
         setLevel(admin, roomId, moderator, -1);
+        enableEncryption();
+        federation.exchangeEvents();
+        String newId = upgradeRoom(creator, roomId);
+        federation.healSplit();
+        awaitLevel(newId, moderator, "-1");
+        federation.awaitQuiescence();
+        awaitValue(newId, EventTypes.ENCRYPTION, "/algorithm", "m.megolm.v1.aes-sha2");
+    }
+
+    private void enableEncryption() {
         ApiFixture.runOnLoop(() -> east.rooms.authorEvent(
                 east.getRoom(roomId),
                 new EventBody(
@@ -98,12 +108,48 @@ class UpgradeCopyTest extends UpgradeFixture {
                         EventTypes.ENCRYPTION,
                         "",
                         "{\"algorithm\":\"m.megolm.v1.aes-sha2\"}".getBytes(UTF_8))));
-        federation.exchangeEvents();
+    }
+
+    @Test
+    void replacementOfARoomWhoseEncryptionEventIsErasedIsEncrypted() {
+        enableEncryption();
+        eraseState(roomId, EventTypes.ENCRYPTION, "");
+
+        awaitValue(upgradeRoom(creator, roomId), EventTypes.ENCRYPTION, "/algorithm", "m.megolm.v1.aes-sha2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"12", DEFAULT_VERSION})
+    void upgradeRepeatsNoRedactedTextOfTheLevels(String version) {
+        String oldId = createRoom(version, 100);
+        ObjectNode levels = (ObjectNode) RoomUpgradeTest.getState(creator, oldId, EventTypes.POWER_LEVELS);
+        putState(creator, oldId, EventTypes.POWER_LEVELS, levels.put("reason", "secret").put("kick", 60).toString());
+        redactState(creator, oldId, EventTypes.POWER_LEVELS);
+
+        for (String id : List.of(oldId, upgradeAndMove(oldId))) {
+            assertThat(member.get("/rooms/" + id + "/messages?dir=b&limit=100").assertOk().toString())
+                    .doesNotContain("secret");
+        }
+    }
+
+    @Test
+    void levelsThatExceedOneEventAreCopied() {
+        for (int batch = 0; batch < 3; batch++) {
+            ObjectNode levels = (ObjectNode) RoomUpgradeTest.getState(creator, roomId, EventTypes.POWER_LEVELS);
+            for (int index = 0; index < 100; index++) {
+                levels.withObjectProperty("users").put("@%d-%0230d:d.test".formatted(batch, index), 10);
+            }
+            putState(creator, roomId, EventTypes.POWER_LEVELS, levels.toString());
+        }
+        federation.splitOff(north);
+        setLevel(admin, roomId, moderator, 75);
         String newId = upgradeRoom(creator, roomId);
         federation.healSplit();
-        awaitLevel(newId, moderator, "-1");
         federation.awaitQuiescence();
-        awaitValue(newId, EventTypes.ENCRYPTION, "/algorithm", "m.megolm.v1.aes-sha2");
+
+        assertThat(RoomUpgradeTest.getState(creator, newId, EventTypes.POWER_LEVELS).get("users"))
+                .hasSizeGreaterThan(300)
+                .isEqualTo(RoomUpgradeTest.getState(creator, roomId, EventTypes.POWER_LEVELS).get("users"));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.dunmore.weft.core.event.EventId;
 import java.util.List;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -86,6 +87,18 @@ abstract class UpgradeFixture {
                             type,
                             stateKey,
                             content.replace('\'', '"').getBytes(UTF_8)));
+        });
+    }
+
+    /** Erases on all servers the event that the key has in the creator's current state. */
+    void eraseState(String roomId, String type, String stateKey) {
+        federation.exchangeEvents();
+        ApiFixture.runOnLoop(() -> {
+            EventId eventId = requireNonNull(west.getRoom(roomId).getCurrentState().get(type, stateKey)).getId();
+            for (ApiFixture server : List.of(west, east, north)) {
+                Room room = server.getRoom(roomId);
+                room.eraseContent(room.findPosition(eventId), null);
+            }
         });
     }
 

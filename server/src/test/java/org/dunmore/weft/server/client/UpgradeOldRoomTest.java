@@ -8,7 +8,6 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.ApiFixture.User;
@@ -153,27 +152,41 @@ class UpgradeOldRoomTest extends UpgradeFixture {
         assertThat(readMembership(newId, guest)).isEqualTo("join");
     }
 
+    @Test
+    void erasedRepetitionOfADemotionIsNotCopiedBack() {
+        String newId = upgradeAndMove(roomId);
+        setLevel(creator, newId, moderator, 0);
+        awaitLevel(roomId, moderator, "0");
+        eraseState(roomId, EventTypes.POWER_LEVELS, "");
+        setLevel(creator, newId, moderator, 50);
+        ApiFixture.runOnLoop(west::restartServer);
+        federation.awaitQuiescence();
+
+        List.of(newId, roomId).forEach(id -> awaitLevel(id, moderator, "50"));
+    }
+
+    @Test
+    void erasedBanThatFollowsTheUpgradeIsCopied() {
+        String newId = upgradeAndMove(roomId);
+        creator.changeMembership(roomId, "ban", member.id).assertOk();
+        eraseState(roomId, EventTypes.MEMBER, member.id);
+        federation.awaitQuiescence();
+
+        assertThat(List.of(readMembership(roomId, member), readMembership(newId, member))).containsOnly("ban");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void unbanReachesTheOldRoomAfterTheErasureOfTheRepeatedBan(boolean isErasedAtOnce) {
+    void unbanReachesTheOldRoomAfterTheErasureOfTheRepeatedBan(boolean restarts) {
         String newId = upgradeAndMove(roomId);
         moderator.changeMembership(newId, "ban", member.id).assertOk();
         awaitMembership(roomId, member, "ban");
-        federation.awaitQuiescence();
-        EventId banId =
-                EventId.parse(creator.get("/rooms/" + roomId + "/state/m.room.member/" + member.id + "?format=event")
-                        .getString("event_id"));
         redactState(moderator, roomId, "m.room.member/" + member.id);
-        if (!isErasedAtOnce) {
-            federation.awaitQuiescence();
-        }
-        federation.exchangeEvents();
-        for (ApiFixture server : List.of(west, east, north)) {
-            Room room = server.getRoom(roomId);
-            ApiFixture.runOnLoop(() -> room.eraseContent(room.findPosition(banId), null));
-        }
         federation.awaitQuiescence();
-        List.of(west, east, north).forEach(server -> ApiFixture.runOnLoop(server::restartServer));
+        eraseState(roomId, EventTypes.MEMBER, member.id);
+        if (restarts) {
+            List.of(west, east, north).forEach(server -> ApiFixture.runOnLoop(server::restartServer));
+        }
 
         moderator.changeMembership(newId, "unban", member.id).assertOk();
         awaitMembership(newId, member, "leave");

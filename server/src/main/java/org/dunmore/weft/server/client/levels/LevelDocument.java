@@ -74,6 +74,13 @@ public record LevelDocument(Map<Entry, Long> levels) {
         return storesDeltas(room) ? expandContent(content, state) : content;
     }
 
+    /** Like {@link #readContent}, for an event that a server writes. It omits a user's text, which no redaction would reach there. */
+    public static ObjectNode readNumericContent(Room room, RoomState state) {
+        ObjectNode content = readContent(room, state);
+        content.properties().removeIf(property -> !SECTIONS.contains(property.getKey()) && !isLevel(property.getValue()));
+        return content;
+    }
+
     /** Returns whether the room's power levels events list only what they change. */
     public static boolean storesDeltas(Room room) {
         return room.getStateGraph().getRoomVersion().hasRegisters();

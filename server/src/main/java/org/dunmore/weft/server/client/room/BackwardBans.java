@@ -12,23 +12,11 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Computes the events that repeat the bans by the users of a {@code replacement} in the old {@code room}, and that undo those. */
-record BackwardBans(UpgradeLinks links, UpgradeGraph graph, Room room, WriteIndex replacement) {
-    /** Returns the users who are banned in only one of the rooms, or whose ban in the old room is redacted. */
+record BackwardBans(UpgradeGraph graph, Room room, WriteIndex replacement) {
+    /** Returns the users who are banned in only one of the rooms. */
     List<String> listUserIds() {
-        Stream<String> redactedIds = room.getCurrentState().selectEvents(StateCategory.REMOVAL).stream()
-                .filter(this::isRedactedCopy)
-                .map(StateEvent::getStateKey);
-        return Stream.of(streamBannedIds(room, replacement.room), streamBannedIds(replacement.room, room), redactedIds)
-                .flatMap(userIds -> userIds)
+        return Stream.concat(streamBannedIds(room, replacement.room), streamBannedIds(replacement.room, room))
                 .toList();
-    }
-
-    private boolean isRedactedCopy(StateEvent member) {
-        return isBackwardBan(new StateWrite(room, member)) && links.isRedacted(room, member);
-    }
-
-    private boolean isBackwardBan(StateWrite write) {
-        return graph.findRoom(room.getId()) != null && graph.getIndex(room).isBackwardBan(write);
     }
 
     private static Stream<String> streamBannedIds(Room banning, Room other) {
@@ -48,14 +36,11 @@ record BackwardBans(UpgradeLinks links, UpgradeGraph graph, Room room, WriteInde
             CopyMark mark = ban.findMark();
             boolean stemsFromEarlierRoom =
                     mark != null && !mark.isBackward() && replacement.room.findPosition(ban.getOriginId()) < 0;
-            // The erasure of a redacted copy removes its mark, so a new copy attests it.
-            return (shown != Membership.BAN || (current != null && isRedactedCopy(current))) && !stemsFromEarlierRoom
+            return shown != Membership.BAN && !stemsFromEarlierRoom
                     ? createCopy(userId, Membership.BAN, ban, current)
                     : null;
         }
-        if (current == null
-                || !(isOwnCopy(new StateWrite(room, current), replacement.room)
-                        || (new StateWrite(room, current).isErased() && isRedactedCopy(current)))) {
+        if (current == null || !isOwnCopy(graph, new StateWrite(room, current))) {
             return null;
         }
         StateWrite original = new StateWrite(
@@ -74,12 +59,15 @@ record BackwardBans(UpgradeLinks links, UpgradeGraph graph, Room room, WriteInde
                 : null;
     }
 
-    /** Returns whether {@code write} is a copy from {@code replacement} whose basis this server holds. */
-    static boolean isOwnCopy(StateWrite write, Room replacement) {
+    /** Returns whether {@code write} is a copy from the target of {@code graph} whose basis this server holds, or is erased. */
+    static boolean isOwnCopy(UpgradeGraph graph, StateWrite write) {
+        Room replacement = graph.getTarget().room();
         CopyMark mark = write.findMark();
-        return mark != null
-                && mark.isBackward()
-                && mark.isRevisable(roomId -> roomId.equals(replacement.getId()) ? replacement : null);
+        return mark == null
+                ? graph.findRoom(write.room().getId()) != null
+                        && graph.getIndex(write.room()).isErasedBackwardCopy(write)
+                : mark.isBackward()
+                        && mark.isRevisable(roomId -> roomId.equals(replacement.getId()) ? replacement : null);
     }
 
     /** Returns the mark of a copy in an old room that replaces {@code current} there. */
@@ -91,12 +79,7 @@ record BackwardBans(UpgradeLinks links, UpgradeGraph graph, Room room, WriteInde
 
     private StateCopier.Copy createCopy(
             String userId, Membership membership, StateWrite original, @Nullable StateEvent current) {
-        CopyMark mark = createMark(original, current, replacement)
-                .attestCopies(
-                        false,
-                        room.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).reversed().stream()
-                                .map(event -> new StateWrite(room, event))
-                                .filter(this::isBackwardBan));
+        CopyMark mark = createMark(original, current, replacement);
         ObjectNode content = JsonFields.createObject()
                 .put("membership", membership.getJsonValue())
                 .set(CopyMark.PROPERTY, mark.json());

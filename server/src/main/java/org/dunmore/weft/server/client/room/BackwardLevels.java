@@ -34,7 +34,7 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
     StateCopier.@Nullable Copy createCopy(String userId) {
         LevelDocument.Entry entry = new LevelDocument.Entry(LevelDocument.USERS, userId);
         List<StateWrite> copies = listCurrentCopies(entry);
-        if (copies.stream().anyMatch(copy -> !BackwardBans.isOwnCopy(copy, getReplacement()))) {
+        if (copies.stream().anyMatch(copy -> !BackwardBans.isOwnCopy(graph, copy))) {
             // The author held events of the replacement that this server lacks.
             return null;
         }
@@ -76,7 +76,7 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
     /** Returns the newest changes of {@code entry}, newest first, as far as they are copies from this replacement. */
     private List<StateWrite> listCurrentCopies(LevelDocument.Entry entry) {
         WriteIndex index = graph.getIndex(room);
-        int firstIndex = index.streamMarkedEvents(LEVELS_KEY)
+        int firstIndex = index.streamEvents(LEVELS_KEY).filter(write -> index.isMarked(write) || write.isErased())
                 .mapToInt(copy -> copy.event().getIndex())
                 .min()
                 .orElse(Integer.MAX_VALUE);
@@ -85,9 +85,10 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
                 .filter(write -> !room.getCurrentState().isCanceled(write.event())
                         && readLevel(write.event().getFrontierBefore(), entry)
                                 != readLevel(write.event().getFrontierAfter(), entry))
+                .map(write -> write.selectEntry(entry))
                 .takeWhile(write -> {
                     CopyMark mark = write.findMark();
-                    return mark != null && mark.isBackwardFrom(getReplacement().getId()::equals);
+                    return mark == null ? index.isErasedBackwardCopy(write) : mark.isBackwardFrom(getReplacement().getId()::equals);
                 })
                 .toList();
     }
@@ -98,7 +99,7 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
 
     private StateCopier.Copy createCopy(
             LevelDocument.Entry entry, long level, StateWrite original, boolean isReversal) {
-        ObjectNode content = LevelDocument.readContent(room, room.getCurrentState());
+        ObjectNode content = LevelDocument.readNumericContent(room, room.getCurrentState());
         LevelDocument.setEntry(content, entry, level);
         CopyMark mark = BackwardBans.createMark(
                 original, room.getCurrentState().get(EventTypes.POWER_LEVELS, ""), graph.getIndex(getReplacement()));

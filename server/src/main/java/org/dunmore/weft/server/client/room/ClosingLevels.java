@@ -32,7 +32,7 @@ record ClosingLevels(Room room, RoomState state) {
 
     /** Returns the levels that close the room. A higher level for invites or redactions would cancel concurrent ones. */
     ObjectNode createClosedContent() {
-        ObjectNode content = LevelDocument.readContent(room, state).without(CopyMark.PROPERTY);
+        ObjectNode content = LevelDocument.readNumericContent(room, state);
         (closesByType() ? MESSAGE_ENTRIES : List.of(EVENTS_DEFAULT))
                 .stream()
                         .filter(this::isOpen)

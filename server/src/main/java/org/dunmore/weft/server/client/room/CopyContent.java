@@ -21,12 +21,18 @@ import tools.jackson.databind.node.ObjectNode;
  * @param omissionCount 0 if {@code permitted} equals {@code complete}
  */
 record CopyContent(ObjectNode complete, ObjectNode permitted, Set<String> unverifiedFileIds, int omissionCount) {
+    private static final String DEFAULT_ALGORITHM = "m.megolm.v1.aes-sha2";
+
     /** Returns the content of the copy of a setting or a seal. */
     static CopyContent createForSetting(ServerContext context, UpgradeLinks links, StateWrite original) {
         ObjectNode content = links.readContent(original.room(), original.event());
         switch (original.event().getType()) {
             case EventTypes.SEAL -> content.put(Seals.SEALED, original.isBanOrSeal());
-            case EventTypes.ENCRYPTION -> content = Contents.parseContent(original.getBody());
+            case EventTypes.ENCRYPTION -> {
+                // An erased event lacks its algorithm, and its room is still encrypted.
+                content = Contents.parseContent(original.getBody());
+                content.putIfAbsent("algorithm", content.stringNode(DEFAULT_ALGORITHM));
+            }
             case RetentionPolicies.EVENT_TYPE -> {
                 if (RetentionPolicies.readLifetimeMillis(links.getView(original.room()), original.event()) == 0) {
                     content.remove(RetentionPolicies.MAX_LIFETIME);

@@ -37,21 +37,35 @@ final class CopySource {
         target = new CopyTarget(graph, replacement);
     }
 
+    /** A write is judged at its first receipts and the copies before those. Only without a receipt do all decisions bind it. */
     boolean isAccepted(StateWrite write) {
-        if (target.inheritsWrite(write)) {
+        if (target.inheritsVerdict(write)) {
             return true;
         }
         Boolean verdict = verdicts.get(write);
         if (verdict == null) {
             grantDepth++;
+            List<StateWrite> receipts = target.listFirstReceipts(write);
+            Stream<StateWrite> copies = target.streamCopies(write).filter(copy -> !copy.followsAny(receipts));
             verdict = grantDepth <= MAX_GRANT_DEPTH
-                    && (isPermitted(write, new TargetDecisions(target, null))
-                            || target.streamCopies(write)
-                                    .anyMatch(copy -> isPermitted(write, new TargetDecisions(target, copy))));
+                    && ((receipts.isEmpty() && isPermitted(write, new TargetDecisions(target, null)))
+                            || isPermittedAtAny(write, Stream.concat(receipts.stream(), copies)));
             grantDepth--;
             verdicts.put(write, verdict);
         }
         return verdict;
+    }
+
+    /** Returns whether a later decision in the replacement could still change the verdict on {@code write}. */
+    boolean needsReceipt(StateWrite write) {
+        return !(StateWrite.isOwnMembership(write.event()) && !write.admitsUser())
+                && !target.inheritsVerdict(write)
+                && target.listFirstReceipts(write).isEmpty()
+                && !isPermittedAtAny(write, target.streamCopies(write));
+    }
+
+    private boolean isPermittedAtAny(StateWrite write, Stream<StateWrite> copies) {
+        return copies.anyMatch(copy -> isPermitted(write, new TargetDecisions(target, copy)));
     }
 
     private boolean isPermitted(StateWrite write, TargetDecisions decisions) {

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.function.Function;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -39,14 +41,38 @@ final class CopyTarget {
 
     /** Returns whether the state from which this room was created had {@code write}, or a copy of it. */
     boolean inheritsWrite(StateWrite write) {
+        return inheritsEvent(write, earlier -> earlier.streamCopies(write));
+    }
+
+    /** Like {@link #inheritsWrite}, but a receipt counts as a copy. An earlier room has then judged {@code write} for this one too. */
+    boolean inheritsVerdict(StateWrite write) {
+        return inheritsEvent(
+                write, earlier -> Stream.concat(earlier.streamCopies(write), earlier.listFirstReceipts(write).stream()));
+    }
+
+    private boolean inheritsEvent(StateWrite write, Function<CopyTarget, Stream<StateWrite>> copyFinder) {
         UpgradeGraph.Node node = graph.getNode(room);
         Room predecessor = node.predecessor();
         if (predecessor == null || predecessor.equals(write.room())) {
             return predecessor != null && write.isIncludedIn(node.predecessorFrontier());
         }
         CopyTarget earlier = new CopyTarget(graph, predecessor);
-        return earlier.inheritsWrite(write)
-                || earlier.streamCopies(write).anyMatch(copy -> copy.isIncludedIn(node.predecessorFrontier()));
+        return earlier.inheritsEvent(write, copyFinder)
+                || copyFinder.apply(earlier).anyMatch(copy -> copy.isIncludedIn(node.predecessorFrontier()));
+    }
+
+    /** Returns the receipts that cover {@code original}, and follow no other one that does. */
+    List<StateWrite> listFirstReceipts(StateWrite original) {
+        WriteIndex.Key key = new WriteIndex.Key(original.event()).createChangeReceiptKey();
+        List<StateWrite> receipts = new ArrayList<>();
+        for (StateEvent event : room.getStateGraph().listEventsOfKey(key.type(), key.stateKey())) {
+            StateWrite receipt = new StateWrite(room, event);
+            CopyMark mark = receipts.size() == MAX_COPY_COUNT || receipt.followsAny(receipts) ? null : receipt.findMark();
+            if (mark != null && mark.coversWrite(original)) {
+                receipts.add(receipt);
+            }
+        }
+        return receipts;
     }
 
     /** Returns the first events whose marks cover {@code original}. Any sender can write a mark, so it must gain that sender nothing. */

@@ -162,9 +162,11 @@ final class EntryMerger {
         return graph.nodes.stream()
                 .map(UpgradeGraph.Node::room)
                 .filter(room -> graph.precedesRoom(write.room(), room))
-                .allMatch(room -> sourcesByRooms
-                        .computeIfAbsent(List.of(write.room(), room), _ -> new CopySource(graph, write.room(), room))
-                        .isAccepted(write));
+                .allMatch(room -> getSource(write.room(), room).isAccepted(write));
+    }
+
+    CopySource getSource(Room room, Room replacement) {
+        return sourcesByRooms.computeIfAbsent(List.of(room, replacement), _ -> new CopySource(graph, room, replacement));
     }
 
     /** Returns whether {@code newer} follows {@code older}, which is a write of another room. */

@@ -43,7 +43,7 @@ record RoomReopener(RoomUpgrades.Services services, UpgradeLinks links, Room roo
     }
 
     private ObjectNode readLevels(Predicate<StateEvent> isEnded) {
-        ObjectNode content = LevelDocument.readContent(room, room.getCurrentState());
+        ObjectNode content = LevelDocument.readNumericContent(room, room.getCurrentState());
         findOpenLevels(isEnded).forEach((entry, level) -> LevelDocument.setEntry(content, entry, level));
         return content;
     }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.stream.Gatherers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +41,12 @@ import tools.jackson.databind.node.ObjectNode;
 public final class RoomUpgrades {
     public static final String OUTDATED_SERVERS = "org.dunmore.weft.outdated_servers";
     public static final String UNCHECKED_SERVERS = "org.dunmore.weft.unchecked_servers";
+
+    /** The property of a create event's {@code predecessor} which says that copies supply the users' levels, because they exceed one event. */
+    static final String DEFERRED_LEVELS = "org.dunmore.weft.deferred_levels";
+
+    /** So many entries with the longest user IDs fit into one event. */
+    private static final int USERS_PER_EVENT = 200;
 
     private static final String ADDITIONAL_CREATORS = "additional_creators";
 
@@ -301,14 +308,27 @@ public final class RoomUpgrades {
                 users.valueStream().mapToLong(JsonNode::longValue).reduce(RoomPlan.ADMINISTRATOR_LEVEL, Math::max);
         listCreators(room).forEach(creator -> users.put(creator, highestLevel));
         users.remove(creators).remove(userId);
-        levels.remove(CopyMark.PROPERTY);
+        ObjectNode deferredUsers = JsonFields.createObject();
+        if (version.hasRegisters() && JsonFields.serializeValue(levels).length > EventBody.MAX_CONTENT_BYTES) {
+            deferredUsers.setAll(users).remove(listCreators(room));
+            users.retain(listCreators(room));
+            create.withObjectProperty("predecessor").put(DEFERRED_LEVELS, true);
+        }
 
         List<EventBody> events = List.of(
                 RoomAccess.createBody(userId, EventTypes.CREATE, "", create),
                 RoomAccess.createBody(userId, EventTypes.MEMBER, userId, services.createMovedJoin(links, room, userId)),
                 RoomAccess.createBody(userId, EventTypes.POWER_LEVELS, "", levels));
         RoomPlan.requireAuthorized(events);
-        return CreateRoomEndpoint.storeRoom(context, services.memberships(), events);
+        Room successor = CreateRoomEndpoint.storeRoom(context, services.memberships(), events);
+        StateWrite root = new StateWrite(room, room.getStateGraph().getEvent(0));
+        deferredUsers.propertyStream().gather(Gatherers.windowFixed(USERS_PER_EVENT)).forEach(entries -> {
+            CopyMark mark = CopyMark.createMark(root, successor.getCurrentState().get(EventTypes.POWER_LEVELS, ""));
+            ObjectNode delta = JsonFields.createObject().set(CopyMark.PROPERTY, mark.json());
+            entries.forEach(entry -> delta.withObjectProperty(LevelDocument.USERS).set(entry.getKey(), entry.getValue()));
+            services.authorIfPermitted(successor, userId, EventTypes.POWER_LEVELS, "", delta);
+        });
+        return successor;
     }
 
     /** Release 0.4.0 takes a withdrawn tombstone for that of a concurrent upgrade, unless it is redacted. */

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.function.Function;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -110,7 +111,7 @@ final class StateCopier {
         StateWrite winner = result.winner();
         if (key.type().equals(EventTypes.ENCRYPTION) && !hasAlgorithm(winner)) {
             // Clients never leave encryption, and cannot send without an algorithm.
-            winner = current == null || hasAlgorithm(current) ? null : findEncryption(key);
+            winner = current == null ? winner : hasAlgorithm(current) ? null : findEncryption(key);
             if (winner == null) {
                 return KeyChange.NONE;
             }
@@ -377,7 +378,7 @@ final class StateCopier {
         if (changes.isEmpty()) {
             return null;
         }
-        ObjectNode content = LevelDocument.readContent(target, target.getCurrentState());
+        ObjectNode content = LevelDocument.readNumericContent(target, target.getCurrentState());
         changes.forEach(change -> LevelDocument.setEntry(content, change.entry, change.level));
         content.set(
                 CopyMark.PROPERTY,
@@ -418,6 +419,32 @@ final class StateCopier {
 
     private static Stream<StateWrite> streamNewestCopies(WriteIndex index, WriteIndex.Key key, StateWrite original) {
         return index.streamMarkedEvents(key).limit(UpgradeLinks.MAX_LINK_COUNT).filter(copy -> copy.isCopyOf(original));
+    }
+
+    /**
+     * Returns a receipt if a later decision in the target could still change its verdict on one of the newest writes of a key.
+     *
+     * @param writeFinder returns a room's writes of that key, newest first
+     */
+    @Nullable
+    Copy createReceipt(Function<WriteIndex, Stream<StateWrite>> writeFinder) {
+        EntryMerger merger = graph.getMerger();
+        List<StateWrite> writes = graph.listIndexes().stream()
+                .filter(index -> graph.precedesRoom(index.room, target))
+                .flatMap(index -> writeFinder.apply(index).limit(CopyMark.MAX_ATTESTED_COUNT))
+                .map(write -> write.event().getMembership() == Membership.JOIN
+                        ? new StateWrite(write.room(), StateWrite.findAdmission(write.event()))
+                        : write)
+                .filter(write -> !graph.getIndex(write.room()).isCopy(write)
+                        && merger.getSource(write.room(), target).needsReceipt(write))
+                .toList();
+        if (writes.isEmpty()) {
+            return null;
+        }
+        WriteIndex.Key key = new WriteIndex.Key(writes.getFirst().event()).createChangeReceiptKey();
+        ObjectNode content = JsonFields.createObject()
+                .set(CopyMark.PROPERTY, createMark(key, getRootWrite(), writes).json());
+        return new Copy(key.type(), key.stateKey(), content, getRootWrite().event().getId(), null, true);
     }
 
     /** Returns a redaction of {@code copy} if only its original is redacted. */

@@ -87,6 +87,7 @@ final class StateReconciler {
                 .thenCompose(_ -> run.reconcileRedactions())
                 .thenCompose(_ -> run.reconcileBackwardBans(room, upgraderId))
                 .thenCompose(_ -> run.reconcileBackwardLevels(room, upgraderId))
+                .thenCompose(_ -> run.writeReceipts())
                 .thenCompose(_ -> run.reportLostWrites())
                 .whenComplete((_, _) -> run.graph.releaseMerger());
     }
@@ -108,6 +109,7 @@ final class StateReconciler {
         private final StateCopier copier;
         private final RevokedWrites revocations;
         private final Map<Room, List<String>> highestMemberIdsByRoom = new HashMap<>();
+        private boolean hasCopied;
 
         Run(Room target, List<String> upgraderIds) {
             this.target = target;
@@ -242,13 +244,12 @@ final class StateReconciler {
             if (!room.getServers().isJoined(context.serverName())) {
                 return CompletableFuture.completedFuture(null);
             }
-            BackwardBans bans = new BackwardBans(links, graph, room, graph.getIndex(target));
+            BackwardBans bans = new BackwardBans(graph, room, graph.getIndex(target));
             return runSteps(room, bans.listUserIds(), userId -> {
                 for (int count = 0; count < MAX_COPIES_PER_KEY; count++) {
                     if (!authorBackwardCopy(room, bans.createCopy(userId), upgraderId)) {
                         return;
                     }
-                    updateIndexesNow();
                 }
             });
         }
@@ -273,6 +274,19 @@ final class StateReconciler {
                                     Stream.of(copy.senderId(), upgraderId),
                                     copy.isReversal() ? listHighestMember(room).stream() : Stream.empty())
                             .anyMatch(authorId -> authorId != null && tryAuthor(room, copy, authorId));
+        }
+
+        /** A copy can give a further write its right, and starts another run. So only a run without one has the final verdicts. */
+        CompletableFuture<Void> writeReceipts() {
+            if (hasCopied) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return runSteps(target, copier.listChangedKeys(), key -> {
+                        var _ = authorCopy(copier.createReceipt(index -> index.streamWrites(key, _ -> true)));
+                    })
+                    .thenCompose(_ -> runSteps(target, copier.listChangedEntries(), entry -> {
+                        var _ = authorCopy(copier.createReceipt(index -> index.streamLevelWrites(entry, _ -> true)));
+                    }));
         }
 
         /** Only the last room of an upgrade decides whether a change is lost. The server log has the records of earlier notices. */
@@ -383,6 +397,7 @@ final class StateReconciler {
             ClientErrors.requireStorage(context);
             try {
                 services.rooms().authorEvent(room, authorId, copy.type(), copy.stateKey(), copy.content());
+                hasCopied |= room.equals(target);
                 return true;
             } catch (UnauthorizedException | MatrixException e) {
                 if (refusedIds.add(copy.originalId())) {

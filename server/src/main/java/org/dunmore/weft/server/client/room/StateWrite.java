@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.List;
 import java.util.Objects;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
@@ -77,6 +78,11 @@ record StateWrite(
 
     boolean isIncludedIn(int frontier) {
         return room.getStateGraph().includesEvent(frontier, event);
+    }
+
+    /** {@code others} belong to the same room. */
+    boolean followsAny(List<StateWrite> others) {
+        return others.stream().anyMatch(other -> other.isIncludedIn(event.getFrontierBefore()));
     }
 
     boolean isBanOrSeal() {

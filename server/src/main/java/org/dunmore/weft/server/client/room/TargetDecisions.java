@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The decisions of a replacement's users that bind a change of the old room: all but those that follow its copy.
  *
- * @param copy null for a change that has yet to be copied. A forged one gains nothing, because it too follows its original
+ * @param copy the change's copy or receipt, or null if it has neither yet. A forged one gains nothing, because it too follows its original
  */
 record TargetDecisions(CopyTarget target, @Nullable StateWrite copy) {
     boolean isBinding(StateWrite decision) {

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -31,6 +30,9 @@ final class WriteIndex {
     /** The type of the event that takes the place of a seal's copy while the replacement has a seal of that key. */
     static final String SEAL_RECEIPT_TYPE = "org.dunmore.weft.seal_receipt";
 
+    /** The type of the event that records when a replacement has judged the writes that it does not copy. */
+    static final String RECEIPT_TYPE = "org.dunmore.weft.change_receipt";
+
     private static final int MAX_TIP_COUNT = 16;
 
     /** Pins name events that the replacement lacks. */
@@ -41,6 +43,7 @@ final class WriteIndex {
             EventTypes.REDACTION,
             "m.room.pinned_events",
             SEAL_RECEIPT_TYPE,
+            RECEIPT_TYPE,
             WithdrawalRights.EXCLUSION_TYPE,
             UpgradeLinks.TOMBSTONE_TYPE,
             UpgradeLinks.SUBSTITUTE_TYPE);
@@ -61,6 +64,7 @@ final class WriteIndex {
     private final UpgradeLinks links;
     private final UpgradeGraph.Node node;
     private final List<StateEvent> snapshotTombstones;
+    private final boolean defersUserLevels;
     private final Function<RoomId, @Nullable Room> roomFinder;
 
     // The bits of these sets are the indexes of state events.
@@ -82,6 +86,11 @@ final class WriteIndex {
         Key createReceiptKey() {
             return new Key(SEAL_RECEIPT_TYPE, stateKey);
         }
+
+        /** A receipt names its writes by their events, so keys with the same hash code can share one. */
+        Key createChangeReceiptKey() {
+            return new Key(RECEIPT_TYPE, Integer.toHexString((type + "/" + stateKey).hashCode()));
+        }
     }
 
     /** {@code roomFinder} finds only the rooms of the upgrade. */
@@ -90,6 +99,9 @@ final class WriteIndex {
         this.node = node;
         this.roomFinder = roomFinder;
         room = node.room();
+        defersUserLevels = Contents.parseContent(room.getEvent(0).getBody())
+                .path("predecessor")
+                .has(RoomUpgrades.DEFERRED_LEVELS);
         Room successor = node.successor();
         snapshotTombstones = successor == null
                 ? List.of()
@@ -237,39 +249,57 @@ final class WriteIndex {
         LevelDocument.Entry entry = write.entry();
         int index = write.event().getIndex();
         return !excludedEvents.get(index)
-                && !isErasedBackwardBan(write)
                 && (!postUpgradeEvents.get(index)
                         || write.event().getType().equals(EventTypes.SEAL)
                         || write.isBanOrSeal()
                         || write.isUnban()
-                        || (entry != null && entry.section().equals(LevelDocument.USERS)));
+                        || (entry != null && entry.section().equals(LevelDocument.USERS)))
+                && !isErasedBackwardCopy(write);
     }
 
-    /** Returns whether {@code write} is a ban that repeats one of a later room, even if an erasure has removed its mark. */
-    boolean isBackwardBan(StateWrite write) {
-        return write.event().getMembership() == Membership.BAN
-                && (excludedEvents.get(write.event().getIndex()) || isErasedBackwardBan(write));
-    }
-
-    /** Any moderator of this room can forge the attestation, so the successor must have a ban that is no copy from here. */
-    private boolean isErasedBackwardBan(StateWrite write) {
+    /**
+     * An erasure removes the mark. So an erased change that follows the upgrade counts as a backward copy if the successor has a change of
+     * that user which it can repeat, and no copy of it.
+     */
+    boolean isErasedBackwardCopy(StateWrite write) {
         Room successor = node.successor();
-        return successor != null
-                && write.event().getMembership() == Membership.BAN
-                && write.isErased()
-                && followsUpgrade(write)
-                && isAttestedCopy(write)
-                && successor
-                        .getStateGraph()
-                        .listEventsOfKey(EventTypes.MEMBER, write.event().getStateKey())
-                        .stream()
-                        .filter(event -> event.getMembership() == Membership.BAN)
-                        .map(ban -> Optional.ofNullable(CopyMark.findMark(successor, ban)))
-                        .anyMatch(mark -> mark.map(CopyMark::isBackward).orElse(true));
+        int index = write.event().getIndex();
+        if (successor == null || !(postUpgradeEvents.get(index) || excludedEvents.get(index)) || !write.isErased()) {
+            return false;
+        }
+        return excludedEvents.get(index)
+                || (streamRepeatedChanges(successor, write)
+                                .map(change -> Optional.ofNullable(change.findMark()))
+                                .anyMatch(mark -> mark.map(CopyMark::isBackward).orElse(true))
+                        && streamEvents(successor, new Key(write.event())).noneMatch(copy -> copy.isCopyOf(write)));
+    }
+
+    /** Returns the changes in {@code successor} that {@link BackwardBans} or {@link BackwardLevels} would repeat by a write like {@code write}. */
+    private static Stream<StateWrite> streamRepeatedChanges(Room successor, StateWrite write) {
+        LevelDocument.Entry entry = write.entry();
+        Key key = new Key(write.event());
+        if (entry == null) {
+            return key.type.equals(EventTypes.MEMBER)
+                    ? streamEvents(successor, key).filter(StateWrite::isBanOrSeal)
+                    : Stream.empty();
+        }
+        return Stream.concat(
+                streamEvents(successor, new Key(EventTypes.MEMBER, entry.name())).filter(StateWrite::isKick),
+                streamEvents(successor, key)
+                        .filter(levels -> levels.event().getReplacedEvent() != null
+                                && !Objects.equals(
+                                        levels.selectEntry(entry).level(),
+                                        successor.getState(levels.event().getFrontierBefore())
+                                                .getPowerLevels()
+                                                .findEntryLevel(entry.section(), entry.name()))));
     }
 
     /** Returns all events of {@code key}, newest first. */
     Stream<StateWrite> streamEvents(Key key) {
+        return streamEvents(room, key);
+    }
+
+    private static Stream<StateWrite> streamEvents(Room room, Key key) {
         return room.getStateGraph().listEventsOfKey(key.type, key.stateKey).reversed().stream()
                 .map(event -> new StateWrite(room, event));
     }
@@ -329,7 +359,8 @@ final class WriteIndex {
         boolean isCreatorEntry = entry.section().equals(LevelDocument.USERS)
                 && (snapshot.isCreator(entry.name())
                         || room.getCurrentState().getPowerLevels().isCreator(entry.name()));
-        return isCreatorEntry || Objects.equals(write.level(), snapshot.findEntryLevel(entry.section(), entry.name()))
+        boolean isDeferred = write.level() == null && entry.section().equals(LevelDocument.USERS) && defersUserLevels;
+        return isCreatorEntry || isDeferred || Objects.equals(write.level(), snapshot.findEntryLevel(entry.section(), entry.name()))
                 ? null
                 : write;
     }
