@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RandomUpgradesTest.listJoinedRooms;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
 
+import tools.jackson.databind.node.ObjectNode;
+import java.util.function.Consumer;
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +38,7 @@ import tools.jackson.databind.JsonNode;
 class UpgradeEquivalenceTest {
     private static final int PHASE_COUNT = 3;
     private static final int STEPS_PER_PHASE = 24;
+    private static final int PAIR_COUNT = 8;
 
     private final FakeFederation federation = new FakeFederation();
     private final List<ApiFixture> servers =
@@ -51,8 +55,8 @@ class UpgradeEquivalenceTest {
             .toList();
     private final String creatorIds =
             creators.stream().map(user -> "'" + user.id + "'").toList().toString();
-    private final String firstId = createRoom();
-    private final String controlId = createRoom();
+    private String firstId = createRoom();
+    private String controlId = createRoom();
     private final List<String> history = new ArrayList<>();
 
     /** Leaving a replacement also declines the concurrent invites to earlier rooms. */
@@ -83,6 +87,78 @@ class UpgradeEquivalenceTest {
         federation.awaitQuiescence();
 
         creators.forEach(creator -> awaitEquivalence(creator, targets));
+    }
+
+    /** The first server changes rights in the old room, while the moderator uses them in the replacement. Several pairs of rooms share each wait. */
+    @ParameterizedTest
+    @MethodSource("org.dunmore.weft.server.client.RandomUpgradesTest#listSeeds")
+    void changesOfRightsInTheOldRoomBindTheReplacementAsInOneRoom(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Map<String, String> controlIdsByFirstId = new LinkedHashMap<>();
+        while (controlIdsByFirstId.size() < PAIR_COUNT) {
+            controlIdsByFirstId.put(createRoom(), createRoom());
+        }
+        Consumer<Runnable> runForEachPair = action -> controlIdsByFirstId.forEach((pairFirstId, pairControlId) -> {
+            firstId = pairFirstId;
+            controlId = pairControlId;
+            action.run();
+        });
+        User upgrader = creators.getLast();
+        federation.splitOff(servers.getLast());
+        runForEachPair.accept(() -> requestUpgrade(upgrader, firstId));
+        runForEachPair.accept(() -> {
+            String roomId = awaitEquivalence(upgrader, List.of(members.getLast(), moderator));
+            User target = members.get(random.nextInt(members.size()));
+            changeRights(random, target);
+            moderateRoom(random, roomId, target);
+        });
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        runForEachPair.accept(() -> creators.forEach(creator -> {
+            String roomId = awaitEquivalence(creator, targets);
+            federation.awaitAssertions(() -> assertThat(RoomUpgradeTest.listBodies(creator, roomId))
+                    .as(String.join("\n", history))
+                    .isEqualTo(RoomUpgradeTest.listBodies(creator, controlId)));
+        }));
+    }
+
+    private void changeRights(SplittableRandom random, User target) {
+        User creator = creators.getFirst();
+        switch (random.nextInt(4)) {
+            case 0 -> changeLevel(creator, firstId, "/users", target.id, 40 + random.nextInt(3) * 10);
+            case 1 -> changeLevel(creator, firstId, "/users", moderator.id, random.nextInt(3) * 30);
+            case 2 ->
+                changeLevel(creator, firstId, "", List.of("ban", "kick", "redact").get(random.nextInt(3)), 60);
+            default -> changeMembership(creator, firstId, random.nextBoolean() ? "ban" : "kick", moderator);
+        }
+    }
+
+    private void moderateRoom(SplittableRandom random, String roomId, User target) {
+        applyToBothRooms("redact a message", moderator, roomId, (user, id) -> {
+            String eventId = creators.getLast().sendText(id, "text").getString("event_id");
+            return user.put("/rooms/" + id + "/redact/" + eventId + "/" + eventId, "{}");
+        });
+        if (random.nextInt(3) == 0) {
+            changeLevel(moderator, roomId, "/users", target.id, 20);
+        } else {
+            changeMembership(moderator, roomId, random.nextBoolean() ? "ban" : "kick", target);
+        }
+    }
+
+    private void changeMembership(User sender, String roomId, String action, User target) {
+        applyToBothRooms(
+                action + " " + target.id, sender, roomId, (user, id) -> user.changeMembership(id, action, target.id));
+    }
+
+    /** {@code sectionPointer} is the JSON pointer of the object in the levels that has {@code name}. */
+    private void changeLevel(User sender, String roomId, String sectionPointer, String name, int value) {
+        applyToBothRooms("level " + value + " for " + name, sender, roomId, (user, id) -> {
+            User reader = sender.equals(moderator) ? creators.getLast() : sender;
+            JsonNode levels = getState(reader, id, EventTypes.POWER_LEVELS);
+            ((ObjectNode) levels.at(sectionPointer)).put(name, value);
+            return user.put("/rooms/" + id + "/state/" + EventTypes.POWER_LEVELS, levels.toString());
+        });
     }
 
     /**
@@ -125,11 +201,7 @@ class UpgradeEquivalenceTest {
             case 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 -> {
                 String action =
                         List.of("ban", "kick", "unban", "invite", "invite").get(random.nextInt(5));
-                applyToBothRooms(
-                        action + " " + target.id,
-                        sender,
-                        roomId,
-                        (user, id) -> user.changeMembership(id, action, target.id));
+                changeMembership(sender, roomId, action, target);
             }
             case 11, 12, 13 -> {
                 if (!hasUncertainInvite(creator, member)) {
@@ -156,23 +228,22 @@ class UpgradeEquivalenceTest {
                     String eventId = reply.getString("event_id");
                     return user.put("/rooms/" + id + "/redact/" + eventId + "/" + eventId, "{}");
                 });
-            default ->
-                applyToBothRooms("level " + value + " for " + target.id, sender, roomId, (user, id) -> {
-                    JsonNode levels = getState(creator, id, EventTypes.POWER_LEVELS);
-                    levels.withObjectProperty("users").put(target.id, value);
-                    return user.put("/rooms/" + id + "/state/" + EventTypes.POWER_LEVELS, levels.toString());
-                });
+            default -> changeLevel(sender, roomId, "/users", target.id, value);
         }
     }
 
     private void upgradeRoom(User creator, String roomId) {
+        requestUpgrade(creator, roomId);
+        federation.awaitQuiescence();
+    }
+
+    private void requestUpgrade(User creator, String roomId) {
         history.add(creator.id + " upgrades " + roomId);
         creator.post(
                         "/rooms/" + roomId + "/upgrade",
                         "{'new_version':'%s','additional_creators':%s}"
                                 .formatted(RoomVersion.listIdentifiers().getLast(), creatorIds))
                 .assertOk();
-        federation.awaitQuiescence();
     }
 
     /** Either both rooms accept {@code request}, or it is not applied to the upgraded one. */
