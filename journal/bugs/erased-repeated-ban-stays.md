@@ -1,8 +1,8 @@
-# An erased repetition of a ban stayed in the old room
+# An erased repetition in the old room counted as a user's change
 
-- **Found by** a tester of room upgrades.
-- **How it showed.** The unban in the replacement was not repeated.
-- **Cause.** The erasure removes the mark, so the copy counted as a user's ban.
-- **Fix.** A redacted repetition is written again, and each repetition attests the earlier ones.
-- **Test.** `UpgradeOldRoomTest.unbanReachesTheOldRoomAfterTheErasureOfTheRepeatedBan`.
-- **Cost.** One event for each such redaction. If every server that could repeat it restarts between the erasure and that event, the ban still counts as a user's.
+- **Found by** two testers of room upgrades.
+- **How it showed.** The unban in the replacement was not repeated. After a restart, the user was banned or demoted again in the replacement.
+- **Cause.** The erasure removes the mark.
+- **Fix.** An erased ban or level that follows the upgrade counts as a repetition if it has no copy, and the replacement has had such a change of that user. A first attempt wrote a redacted repetition again, to attest it. That missed levels, and a restart before the new event.
+- **Test.** `UpgradeOldRoomTest.unbanReachesTheOldRoomAfterTheErasureOfTheRepeatedBan`, `erasedRepetitionOfADemotionIsNotCopiedBack` and `erasedBanThatFollowsTheUpgradeIsCopied`.
+- **Cost.** A ban in the old room is lost if it is erased before its copy, and the replacement has already banned and unbanned that user.

@@ -188,11 +188,24 @@ public final class Redactions {
         if (target == null || !isValid(room, redaction, target)) {
             return Effect.INVALID;
         }
-        String sender = redaction.getSender();
-        boolean isSuppressed = isByAuthor(redaction, target)
-                ? seals.isVoid(redaction, sender)
+        boolean isCanceled =
+                !isByAuthor(redaction, target) && RedactionCancellations.isCanceled(room, redaction, target);
+        return isCanceled || isSuppressed(redaction, target) ? Effect.SUPPRESSED : Effect.APPLIED;
+    }
+
+    /** Returns the redactions of {@code target} that take effect, or would without {@link RedactionCancellations}. */
+    public List<StoredEvent> listPermittedRedactions(StoredEvent target) {
+        return listPositions(target)
+                .intStream()
+                .mapToObj(room::getEvent)
+                .filter(redaction -> isValid(room, redaction, target) && !isSuppressed(redaction, target))
+                .toList();
+    }
+
+    private boolean isSuppressed(StoredEvent redaction, StoredEvent target) {
+        return isByAuthor(redaction, target)
+                ? seals.isVoid(redaction, redaction.getSender())
                 : seals.wasVoid(redaction) || !keepsRight(redaction, !isSameServer(room, redaction, target));
-        return isSuppressed ? Effect.SUPPRESSED : Effect.APPLIED;
     }
 
     private boolean keepsRight(StoredEvent redaction, boolean needsRedactLevel) {

@@ -123,11 +123,17 @@ class UpgradeCopyTest extends UpgradeFixture {
     void upgradeRepeatsNoRedactedTextOfTheLevels(String version) {
         String oldId = createRoom(version, 100);
         ObjectNode levels = (ObjectNode) RoomUpgradeTest.getState(creator, oldId, EventTypes.POWER_LEVELS);
-        putState(creator, oldId, EventTypes.POWER_LEVELS, levels.put("reason", "secret").put("kick", 60).toString());
+        putState(
+                creator,
+                oldId,
+                EventTypes.POWER_LEVELS,
+                levels.put("reason", "secret").put("kick", 60).toString());
         redactState(creator, oldId, EventTypes.POWER_LEVELS);
 
         for (String id : List.of(oldId, upgradeAndMove(oldId))) {
-            assertThat(member.get("/rooms/" + id + "/messages?dir=b&limit=100").assertOk().toString())
+            assertThat(member.get("/rooms/" + id + "/messages?dir=b&limit=100")
+                            .assertOk()
+                            .toString())
                     .doesNotContain("secret");
         }
     }
@@ -147,9 +153,11 @@ class UpgradeCopyTest extends UpgradeFixture {
         federation.healSplit();
         federation.awaitQuiescence();
 
-        assertThat(RoomUpgradeTest.getState(creator, newId, EventTypes.POWER_LEVELS).get("users"))
+        assertThat(RoomUpgradeTest.getState(creator, newId, EventTypes.POWER_LEVELS)
+                        .get("users"))
                 .hasSizeGreaterThan(300)
-                .isEqualTo(RoomUpgradeTest.getState(creator, roomId, EventTypes.POWER_LEVELS).get("users"));
+                .isEqualTo(RoomUpgradeTest.getState(creator, roomId, EventTypes.POWER_LEVELS)
+                        .get("users"));
     }
 
     @Test

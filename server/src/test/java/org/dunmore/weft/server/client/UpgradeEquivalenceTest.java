@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RandomUpgradesTest.listJoinedRooms;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
 
-import tools.jackson.databind.node.ObjectNode;
-import java.util.function.Consumer;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Applies one random history to a room that is upgraded repeatedly and to a control room that never is, and compares their entries.
@@ -129,7 +129,8 @@ class UpgradeEquivalenceTest {
             case 0 -> changeLevel(creator, firstId, "/users", target.id, 40 + random.nextInt(3) * 10);
             case 1 -> changeLevel(creator, firstId, "/users", moderator.id, random.nextInt(3) * 30);
             case 2 ->
-                changeLevel(creator, firstId, "", List.of("ban", "kick", "redact").get(random.nextInt(3)), 60);
+                changeLevel(
+                        creator, firstId, "", List.of("ban", "kick", "redact").get(random.nextInt(3)), 60);
             default -> changeMembership(creator, firstId, random.nextBoolean() ? "ban" : "kick", moderator);
         }
     }

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.dunmore.weft.core.event.EventId;
 import java.util.List;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
@@ -94,7 +94,9 @@ abstract class UpgradeFixture {
     void eraseState(String roomId, String type, String stateKey) {
         federation.exchangeEvents();
         ApiFixture.runOnLoop(() -> {
-            EventId eventId = requireNonNull(west.getRoom(roomId).getCurrentState().get(type, stateKey)).getId();
+            EventId eventId = requireNonNull(
+                            west.getRoom(roomId).getCurrentState().get(type, stateKey))
+                    .getId();
             for (ApiFixture server : List.of(west, east, north)) {
                 Room room = server.getRoom(roomId);
                 room.eraseContent(room.findPosition(eventId), null);

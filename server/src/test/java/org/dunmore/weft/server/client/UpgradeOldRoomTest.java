@@ -9,7 +9,6 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -172,7 +171,8 @@ class UpgradeOldRoomTest extends UpgradeFixture {
         eraseState(roomId, EventTypes.MEMBER, member.id);
         federation.awaitQuiescence();
 
-        assertThat(List.of(readMembership(roomId, member), readMembership(newId, member))).containsOnly("ban");
+        assertThat(List.of(readMembership(roomId, member), readMembership(newId, member)))
+                .containsOnly("ban");
     }
 
     @ParameterizedTest

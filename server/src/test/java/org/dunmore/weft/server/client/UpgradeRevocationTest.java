@@ -309,20 +309,65 @@ class UpgradeRevocationTest extends UpgradeFixture {
                 'power_level_content_override':{'users':{'@moderator:b.test':50}}}""".formatted(version), member, moderator, admin);
     }
 
-    @Test
-    @ExpectedToFail(value = "no copy can undo a redaction", withExceptions = AssertionError.class)
-    void demotionInTheOldRoomCancelsAConcurrentRedactionInTheReplacement() {
+    @ParameterizedTest
+    @ValueSource(strings = {"demotion", "kick", "threshold"})
+    void revocationInTheOldRoomCancelsAConcurrentRedactionInTheReplacement(String revocation) {
         federation.splitOff(north);
-        setLevel(admin, roomId, moderator, 0);
+        switch (revocation) {
+            case "demotion" -> setLevel(admin, roomId, moderator, 0);
+            case "kick" -> admin.changeMembership(roomId, "kick", moderator.id).assertOk();
+            default -> setThreshold(admin, roomId, "redact", 75);
+        }
         String newId = upgradeRoom(creator, roomId);
-        awaitMembership(newId, moderator, "join");
-        String eventId = creator.sendText(newId, "kept").getString("event_id");
+        List.of(moderator, member).forEach(user -> awaitMembership(newId, user, "join"));
+        String keptId = creator.sendText(newId, "kept").getString("event_id");
+        String removedId = creator.sendText(newId, "removed").getString("event_id");
         federation.exchangeEvents();
-        moderator.put("/rooms/" + newId + "/redact/" + eventId + "/1", "{}").assertOk();
+        List.of(keptId, removedId).forEach(eventId -> redactEvent(moderator, newId, eventId));
+        redactEvent(creator, newId, removedId);
+        federation.exchangeEvents();
+        assertThat(readUnreadCount(member, newId)).isZero();
         federation.healSplit();
         federation.awaitQuiescence();
 
-        assertThat(RoomUpgradeTest.listBodies(creator, newId)).contains("kept");
+        for (User user : List.of(creator, admin)) {
+            assertThat(RoomUpgradeTest.listBodies(user, newId)).contains("kept").doesNotContain("removed");
+        }
+        assertThat(readUnreadCount(member, newId)).isOne();
+        redactEvent(admin, newId, keptId);
+        assertThat(RoomUpgradeTest.listBodies(admin, newId)).doesNotContain("kept");
+    }
+
+    @Test
+    void redactionIsCanceledUntilAThirdSideCancelsTheRevocation() {
+        setLevel(creator, roomId, member, 50);
+        setLevel(creator, roomId, moderator, 75);
+        federation.isolateServers();
+        admin.changeMembership(roomId, "ban", moderator.id).assertOk();
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, member, "join");
+        String eventId = creator.sendText(newId, "contested").getString("event_id");
+        redactEvent(member, newId, eventId);
+        federation.splitOff(north);
+        federation.awaitAssertions(
+                () -> assertThat(RoomUpgradeTest.listBodies(creator, newId)).contains("contested"));
+        federation.healSplit();
+
+        federation.awaitAssertions(
+                () -> assertThat(RoomUpgradeTest.listBodies(creator, newId)).doesNotContain("contested"));
+    }
+
+    private static void redactEvent(User sender, String redactedRoomId, String eventId) {
+        sender.put("/rooms/" + redactedRoomId + "/redact/" + eventId + "/" + eventId, "{}")
+                .assertOk();
+    }
+
+    private static int readUnreadCount(User user, String readRoomId) {
+        return user.get("/sync")
+                .assertOk()
+                .at("/rooms/join/" + readRoomId + "/unread_notifications/notification_count")
+                .intValue();
     }
 
     @Test
@@ -511,13 +556,16 @@ class UpgradeRevocationTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "only the entries of users are repeated in the old room", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only the entries of users are repeated in the old room",
+            withExceptions = AssertionError.class)
     void lowerDefaultLevelOfTheReplacementBindsInTheOldRoom() {
         setThreshold(creator, roomId, "users_default", 50);
         setThreshold(creator, upgradeAndMove(roomId), "users_default", 0);
         federation.awaitQuiescence();
 
-        assertThat(member.put("/rooms/" + roomId + "/state/" + TOPIC, "{'topic':'changed'}").status())
+        assertThat(member.put("/rooms/" + roomId + "/state/" + TOPIC, "{'topic':'changed'}")
+                        .status())
                 .isEqualTo(403);
     }
 

@@ -29,7 +29,8 @@ class UpgradeVerdictTest extends UpgradeFixture {
         setLevel(creator, newId, member, 0);
         federation.awaitQuiescence();
 
-        assertThat(readValue(newId, "m.room.member/" + member.id, "/membership")).isEqualTo("join");
+        assertThat(readValue(newId, "m.room.member/" + member.id, "/membership"))
+                .isEqualTo("join");
         assertThat(readValue(newId, TOPIC, "/topic")).isEqualTo("kept");
     }
 
@@ -47,7 +48,8 @@ class UpgradeVerdictTest extends UpgradeFixture {
         moderator.post("/rooms/" + lastId + "/leave", "{}").assertOk();
         federation.awaitQuiescence();
 
-        assertThat(readValue(lastId, "m.room.member/" + guest.id, "/membership")).isNotEqualTo("ban");
+        assertThat(readValue(lastId, "m.room.member/" + guest.id, "/membership"))
+                .isNotEqualTo("ban");
     }
 
     @Test

@@ -77,7 +77,8 @@ public record LevelDocument(Map<Entry, Long> levels) {
     /** Like {@link #readContent}, for an event that a server writes. It omits a user's text, which no redaction would reach there. */
     public static ObjectNode readNumericContent(Room room, RoomState state) {
         ObjectNode content = readContent(room, state);
-        content.properties().removeIf(property -> !SECTIONS.contains(property.getKey()) && !isLevel(property.getValue()));
+        content.properties()
+                .removeIf(property -> !SECTIONS.contains(property.getKey()) && !isLevel(property.getValue()));
         return content;
     }
 

@@ -68,7 +68,10 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
     private @Nullable StateWrite findKick(String userId) {
         StateEvent member = getReplacement().getCurrentState().get(EventTypes.MEMBER, userId);
         StateWrite write = member == null ? null : new StateWrite(getReplacement(), member);
-        return write != null && write.isKick() && write.findMark() == null && !graph.getMerger().isRevoked(write)
+        return write != null
+                        && write.isKick()
+                        && write.findMark() == null
+                        && !graph.getMerger().isRevoked(write)
                 ? write
                 : null;
     }
@@ -76,7 +79,8 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
     /** Returns the newest changes of {@code entry}, newest first, as far as they are copies from this replacement. */
     private List<StateWrite> listCurrentCopies(LevelDocument.Entry entry) {
         WriteIndex index = graph.getIndex(room);
-        int firstIndex = index.streamEvents(LEVELS_KEY).filter(write -> index.isMarked(write) || write.isErased())
+        int firstIndex = index.streamEvents(LEVELS_KEY)
+                .filter(write -> index.isMarked(write) || write.isErased())
                 .mapToInt(copy -> copy.event().getIndex())
                 .min()
                 .orElse(Integer.MAX_VALUE);
@@ -88,7 +92,9 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
                 .map(write -> write.selectEntry(entry))
                 .takeWhile(write -> {
                     CopyMark mark = write.findMark();
-                    return mark == null ? index.isErasedBackwardCopy(write) : mark.isBackwardFrom(getReplacement().getId()::equals);
+                    return mark == null
+                            ? index.isErasedBackwardCopy(write)
+                            : mark.isBackwardFrom(getReplacement().getId()::equals);
                 })
                 .toList();
     }

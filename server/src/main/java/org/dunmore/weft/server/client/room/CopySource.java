@@ -25,6 +25,16 @@ final class CopySource {
     /** The longest chain of grants that is followed. A longer one is accepted in parts, as its copies appear. */
     private static final int MAX_GRANT_DEPTH = 32;
 
+    /** Those for the redaction of another user's event. */
+    static final List<Requirement> REDACTION_REQUIREMENTS = List.of(
+            new Requirement("redact", PowerLevels::getRedactLevel),
+            new Requirement(
+                    state -> state.getPowerLevels().getRequiredLevel(EventTypes.REDACTION, false),
+                    List.of(
+                            new LevelDocument.Entry(LevelDocument.EVENTS, EventTypes.REDACTION),
+                            new LevelDocument.Entry("", "events_default")),
+                    0));
+
     private final WriteIndex index;
     private final Room room;
     private final CopyTarget target;

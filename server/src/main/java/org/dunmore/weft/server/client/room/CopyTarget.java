@@ -1,9 +1,9 @@
 package org.dunmore.weft.server.client.room;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
@@ -47,7 +47,8 @@ final class CopyTarget {
     /** Like {@link #inheritsWrite}, but a receipt counts as a copy. An earlier room has then judged {@code write} for this one too. */
     boolean inheritsVerdict(StateWrite write) {
         return inheritsEvent(
-                write, earlier -> Stream.concat(earlier.streamCopies(write), earlier.listFirstReceipts(write).stream()));
+                write,
+                earlier -> Stream.concat(earlier.streamCopies(write), earlier.listFirstReceipts(write).stream()));
     }
 
     private boolean inheritsEvent(StateWrite write, Function<CopyTarget, Stream<StateWrite>> copyFinder) {
@@ -67,7 +68,8 @@ final class CopyTarget {
         List<StateWrite> receipts = new ArrayList<>();
         for (StateEvent event : room.getStateGraph().listEventsOfKey(key.type(), key.stateKey())) {
             StateWrite receipt = new StateWrite(room, event);
-            CopyMark mark = receipts.size() == MAX_COPY_COUNT || receipt.followsAny(receipts) ? null : receipt.findMark();
+            CopyMark mark =
+                    receipts.size() == MAX_COPY_COUNT || receipt.followsAny(receipts) ? null : receipt.findMark();
             if (mark != null && mark.coversWrite(original)) {
                 receipts.add(receipt);
             }

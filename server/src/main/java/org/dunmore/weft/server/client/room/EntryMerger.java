@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.RoomMoves;
 import org.dunmore.weft.server.client.levels.LevelDocument;
@@ -51,11 +52,9 @@ final class EntryMerger {
                         .toList());
     }
 
-    /** Returns the winner among the writes that {@code write} follows, and those of earlier rooms that are concurrent with it. */
+    /** Returns the winner among the writes that {@code frontier} of {@code room} follows, and those of earlier rooms that are concurrent with it. */
     @Nullable
-    StateWrite findWinnerBefore(CopiedRegister register, StateWrite write) {
-        Room room = write.room();
-        int frontier = write.event().getFrontierBefore();
+    StateWrite findWinnerBefore(CopiedRegister register, Room room, int frontier) {
         Predicate<StateWrite> filter = other -> other.room().equals(room)
                 ? other.isIncludedIn(frontier)
                 : graph.precedesRoom(other.room(), room)
@@ -93,6 +92,11 @@ final class EntryMerger {
         return rights.isRevoked(write);
     }
 
+    /** Like {@link #isRevoked}, for the redaction of another user's event in {@code room}. */
+    boolean isRedactionRevoked(Room room, StoredEvent redaction) {
+        return rights.isRedactionRevoked(room, redaction);
+    }
+
     /** Returns whether a remaining write of a later room follows {@code write}. */
     boolean isSuperseded(CopiedRegister register, StateWrite write) {
         return listRemainingRoomHeads(register, _ -> true).stream()
@@ -118,9 +122,11 @@ final class EntryMerger {
     /** Returns the writes in the room of {@code index} that match {@code filter}, and that no other such write of that room follows. */
     static List<StateWrite> listRoomHeads(WriteIndex index, CopiedRegister register, Predicate<StateWrite> filter) {
         List<StateWrite> heads = new ArrayList<>();
-        Predicate<StateEvent> isUnfollowed = event -> heads.isEmpty() || heads.stream()
-                .noneMatch(head ->
-                        index.room.getStateGraph().includesEvent(head.event().getFrontierBefore(), event));
+        Predicate<StateEvent> isUnfollowed = event -> heads.isEmpty()
+                || heads.stream()
+                        .noneMatch(head -> index.room
+                                .getStateGraph()
+                                .includesEvent(head.event().getFrontierBefore(), event));
         LevelDocument.Entry entry = register.entry();
         (entry == null
                         ? index.streamWrites(register.key(), isUnfollowed)
@@ -166,7 +172,8 @@ final class EntryMerger {
     }
 
     CopySource getSource(Room room, Room replacement) {
-        return sourcesByRooms.computeIfAbsent(List.of(room, replacement), _ -> new CopySource(graph, room, replacement));
+        return sourcesByRooms.computeIfAbsent(
+                List.of(room, replacement), _ -> new CopySource(graph, room, replacement));
     }
 
     /** Returns whether {@code newer} follows {@code older}, which is a write of another room. */

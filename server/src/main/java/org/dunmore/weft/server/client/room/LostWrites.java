@@ -103,7 +103,8 @@ final class LostWrites {
 
     private void addDescription(StateWrite write, @Nullable String description) {
         // A step that has exhausted its budget is repeated.
-        if (description != null && !descriptionsByWrite.getOrDefault(write, List.of()).contains(description)) {
+        if (description != null
+                && !descriptionsByWrite.getOrDefault(write, List.of()).contains(description)) {
             descriptionsByWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(description);
         }
     }

@@ -25,9 +25,7 @@ final class RevokedWrites {
 
     /** Returns the indexes of the state events that were not checked since the last change of rights. */
     Iterable<Integer> listUncheckedIndexes() {
-        int changeCount = graph.listIndexes().stream()
-                .mapToInt(WriteIndex::getChangeCount)
-                .sum();
+        int changeCount = graph.getChangeCount();
         if (changeCount != checkedChangeCount) {
             checkedChangeCount = changeCount;
             checkedEventCount = 0;

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import java.util.stream.Gatherers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.RoomVersion;
@@ -322,12 +322,17 @@ public final class RoomUpgrades {
         RoomPlan.requireAuthorized(events);
         Room successor = CreateRoomEndpoint.storeRoom(context, services.memberships(), events);
         StateWrite root = new StateWrite(room, room.getStateGraph().getEvent(0));
-        deferredUsers.propertyStream().gather(Gatherers.windowFixed(USERS_PER_EVENT)).forEach(entries -> {
-            CopyMark mark = CopyMark.createMark(root, successor.getCurrentState().get(EventTypes.POWER_LEVELS, ""));
-            ObjectNode delta = JsonFields.createObject().set(CopyMark.PROPERTY, mark.json());
-            entries.forEach(entry -> delta.withObjectProperty(LevelDocument.USERS).set(entry.getKey(), entry.getValue()));
-            services.authorIfPermitted(successor, userId, EventTypes.POWER_LEVELS, "", delta);
-        });
+        deferredUsers
+                .propertyStream()
+                .gather(Gatherers.windowFixed(USERS_PER_EVENT))
+                .forEach(entries -> {
+                    CopyMark mark = CopyMark.createMark(
+                            root, successor.getCurrentState().get(EventTypes.POWER_LEVELS, ""));
+                    ObjectNode delta = JsonFields.createObject().set(CopyMark.PROPERTY, mark.json());
+                    entries.forEach(entry ->
+                            delta.withObjectProperty(LevelDocument.USERS).set(entry.getKey(), entry.getValue()));
+                    services.authorIfPermitted(successor, userId, EventTypes.POWER_LEVELS, "", delta);
+                });
         return successor;
     }
 

@@ -18,6 +18,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RedactionCancellations;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
@@ -204,7 +205,8 @@ public final class SendEndpoints {
                         requireImplementedJoinRule(content.object());
                     } else if (UpgradeLinks.TOMBSTONE_TYPES.contains(type)) {
                         upgrades.prepareTombstone(room, sender, content.object());
-                    } else if (type.equals(WithdrawalRights.EXCLUSION_TYPE)) {
+                    } else if (type.equals(WithdrawalRights.EXCLUSION_TYPE)
+                            || type.equals(RedactionCancellations.EVENT_TYPE)) {
                         throw MatrixException.createForbiddenError("only servers write events of the type " + type);
                     } else if (isOwnJoin) {
                         memberships.encryptionPolicy.checkJoin(room, sender);

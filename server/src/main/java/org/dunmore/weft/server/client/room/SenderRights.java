@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.core.auth.PowerLevels;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -8,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.server.client.levels.LevelDocument;
@@ -28,6 +30,7 @@ final class SenderRights {
     private final UpgradeGraph graph;
     private final EntryMerger merger;
     private final Map<StateWrite, Boolean> verdicts = new HashMap<>();
+    private final Map<Author, Boolean> redactionVerdicts = new HashMap<>();
 
     /** The writes whose check is incomplete. Each depends on the one before it. */
     private final Deque<StateWrite> pendingWrites = new ArrayDeque<>();
@@ -37,6 +40,17 @@ final class SenderRights {
 
     /** The write beyond {@link #MAX_CHECKS_PER_PART}, which must be decided before the running checks are repeated. */
     private @Nullable StateWrite deferredWrite;
+
+    /** The sender of an event, and the state before it. */
+    private record Author(Room room, int frontier, String userId) {
+        Author(StateWrite write) {
+            this(write.room(), write.event().getFrontierBefore(), write.event().getSender());
+        }
+
+        RoomState getState() {
+            return room.getState(frontier);
+        }
+    }
 
     SenderRights(UpgradeGraph graph, EntryMerger merger) {
         this.graph = graph;
@@ -109,75 +123,94 @@ final class SenderRights {
                         .isPresent();
     }
 
-    private boolean lacksRight(StateWrite write) {
-        StateEvent event = write.event();
-        RoomState before = write.room().getState(event.getFrontierBefore());
-        if (StateWrite.isOwnMembership(event)) {
-            return event.getMembership() == Membership.JOIN && isClosed(write) && !isPresent(write);
-        }
-        StateEvent join = before.get(EventTypes.MEMBER, event.getSender());
-        // The room's own resolution has decided what a join that it has canceled means for the write.
-        return (join != null
-                        && graph.getIndex(write.room()).isValid(new StateWrite(write.room(), join))
-                        && !isPresent(write))
-                || lacksLevel(write, before);
+    boolean isRedactionRevoked(Room room, StoredEvent redaction) {
+        return redactionVerdicts.computeIfAbsent(
+                new Author(room, redaction.getFrontierBefore(), redaction.getSender()),
+                author -> !author.getState().getPowerLevels().isCreator(author.userId)
+                        && (isRemoved(author)
+                                || lacksLevel(author, readSenderLevel(author), CopySource.REDACTION_REQUIREMENTS)));
     }
 
-    private boolean isPresent(StateWrite write) {
-        WriteIndex.Key key = new WriteIndex.Key(EventTypes.MEMBER, write.event().getSender());
-        StateWrite presence =
-                merger.findWinnerBefore(new CopiedRegister(CopiedRegister.Kind.PRESENCE, key, null), write);
+    private boolean lacksRight(StateWrite write) {
+        StateEvent event = write.event();
+        Author author = new Author(write);
+        if (StateWrite.isOwnMembership(event)) {
+            return event.getMembership() == Membership.JOIN && isClosed(write) && !isPresent(author);
+        }
+        if (isRemoved(author)) {
+            return true;
+        }
+        long senderLevel = readSenderLevel(author);
+        return (senderLevel < write.getSenderLevel()
+                        && !CopySource.exceedsSealedServer(event, author.getState(), senderLevel))
+                || lacksLevel(author, senderLevel, CopySource.listRequirements(write));
+    }
+
+    /** The room's own resolution has decided what a join that it has canceled means for the event. */
+    private boolean isRemoved(Author author) {
+        StateEvent join = author.getState().get(EventTypes.MEMBER, author.userId);
+        return join != null
+                && graph.getIndex(author.room).isValid(new StateWrite(author.room, join))
+                && !isPresent(author);
+    }
+
+    private boolean isPresent(Author author) {
+        WriteIndex.Key key = new WriteIndex.Key(EventTypes.MEMBER, author.userId);
+        StateWrite presence = merger.findWinnerBefore(
+                new CopiedRegister(CopiedRegister.Kind.PRESENCE, key, null), author.room, author.frontier);
         return presence != null && presence.admitsUser();
     }
 
     /** As in one room, a closing does not cancel the join of a user with the level of its sender. */
     private boolean isClosed(StateWrite join) {
         CopiedRegister register = CopiedRegister.createForKey(new WriteIndex.Key(EventTypes.JOIN_RULES, ""));
-        StateWrite rule = merger.findWinnerBefore(register, join);
+        StateWrite rule =
+                merger.findWinnerBefore(register, join.room(), join.event().getFrontierBefore());
         return rule == null || (register.isRestriction(rule) && join.getSenderLevel() < rule.getSenderLevel());
     }
 
-    private boolean lacksLevel(StateWrite write, RoomState before) {
-        LevelDocument.Entry senderEntry =
-                new LevelDocument.Entry(LevelDocument.USERS, write.event().getSender());
-        long usedLevel = write.getSenderLevel();
-        long senderLevel = Math.min(usedLevel, readLevel(List.of(senderEntry, StateWrite.USERS_DEFAULT), write));
-        if (senderLevel < usedLevel && !CopySource.exceedsSealedServer(write.event(), before, senderLevel)) {
-            return true;
-        }
-        return CopySource.listRequirements(write).stream().anyMatch(requirement -> {
+    private long readSenderLevel(Author author) {
+        LevelDocument.Entry entry = new LevelDocument.Entry(LevelDocument.USERS, author.userId);
+        return Math.min(
+                author.getState().getPowerLevels().getUserLevel(author.userId),
+                readLevel(List.of(entry, StateWrite.USERS_DEFAULT), author));
+    }
+
+    private boolean lacksLevel(Author author, long senderLevel, List<CopySource.Requirement> requirements) {
+        RoomState before = author.getState();
+        long usedLevel = before.getPowerLevels().getUserLevel(author.userId);
+        return requirements.stream().anyMatch(requirement -> {
             long usedRequirement = requirement.level().applyAsLong(before);
             long required = requirement.entries().isEmpty()
                     ? usedRequirement
-                    : readLevel(requirement.entries(), write) + requirement.margin();
+                    : readLevel(requirement.entries(), author) + requirement.margin();
             // Whatever the room's own rules have accepted with the same levels stays.
             return senderLevel < required && (senderLevel < usedLevel || required > usedRequirement);
         });
     }
 
-    /** Returns the level of the first of {@code entries} that has one before {@code write}, or else the default of the last. */
-    private long readLevel(List<LevelDocument.Entry> entries, StateWrite write) {
+    /** Returns the level of the first of {@code entries} that has one for {@code author}, or else the default of the last. */
+    private long readLevel(List<LevelDocument.Entry> entries, Author author) {
         return entries.stream()
-                .map(entry -> findLevel(entry, write))
+                .map(entry -> findLevel(entry, author.room, author.frontier))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseGet(() -> LevelDocument.getDefaultLevel(entries.getLast()));
     }
 
-    private @Nullable Long findLevel(LevelDocument.Entry entry, StateWrite write) {
+    private @Nullable Long findLevel(LevelDocument.Entry entry, Room room, int frontier) {
         CopiedRegister register = CopiedRegister.createForEntry(entry);
-        int frontier = write.event().getFrontierBefore();
-        StateWrite winner = merger.findWinnerBefore(register, write);
+        StateWrite winner = merger.findWinnerBefore(register, room, frontier);
         // The room's own resolution decides between the writes of its users, and no write gives a former creator's
         // level.
         boolean isResolvedByRoom = winner == null
                 ? entry.section().equals(LevelDocument.USERS) && isCreator(entry.name())
-                : winner.room().equals(write.room())
+                : winner.room().equals(room)
                         && EntryMerger.listRoomHeads(
-                                        graph.getIndex(write.room()), register, other -> other.isIncludedIn(frontier))
+                                        graph.getIndex(room), register, other -> other.isIncludedIn(frontier))
                                 .contains(winner);
         if (isResolvedByRoom) {
-            return write.room().getState(frontier).getPowerLevels().findEntryLevel(entry.section(), entry.name());
+            return room.getState(frontier).getPowerLevels().findEntryLevel(entry.section(), entry.name());
         }
         return winner == null ? null : winner.level();
     }

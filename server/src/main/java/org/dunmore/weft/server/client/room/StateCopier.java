@@ -1,11 +1,11 @@
 package org.dunmore.weft.server.client.room;
 
-import java.util.function.Function;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
@@ -17,6 +17,7 @@ import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.Declines;
+import org.dunmore.weft.core.view.RedactionCancellations;
 import org.dunmore.weft.core.view.Seals;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -441,10 +442,26 @@ final class StateCopier {
         if (writes.isEmpty()) {
             return null;
         }
-        WriteIndex.Key key = new WriteIndex.Key(writes.getFirst().event()).createChangeReceiptKey();
-        ObjectNode content = JsonFields.createObject()
-                .set(CopyMark.PROPERTY, createMark(key, getRootWrite(), writes).json());
-        return new Copy(key.type(), key.stateKey(), content, getRootWrite().event().getId(), null, true);
+        return createRecord(
+                new WriteIndex.Key(writes.getFirst().event()).createChangeReceiptKey(),
+                JsonFields.createObject(),
+                writes);
+    }
+
+    Copy createCancellation(RevokedRedactions.Change change) {
+        return createRecord(
+                new WriteIndex.Key(
+                        RedactionCancellations.EVENT_TYPE,
+                        change.target().getId().toString()),
+                JsonFields.createObject().put(RedactionCancellations.CANCELED, change.isCanceled()),
+                List.of());
+    }
+
+    /** Returns an event without an original, which any server may write. Its mark covers {@code writes}. */
+    private Copy createRecord(WriteIndex.Key key, ObjectNode content, List<StateWrite> writes) {
+        content.set(CopyMark.PROPERTY, createMark(key, getRootWrite(), writes).json());
+        return new Copy(
+                key.type(), key.stateKey(), content, getRootWrite().event().getId(), null, true);
     }
 
     /** Returns a redaction of {@code copy} if only its original is redacted. */

@@ -50,6 +50,7 @@ final class StateReconciler {
     private final Set<EventId> refusedIds = new HashSet<>();
     private @Nullable UpgradeGraph cachedGraph;
     private @Nullable RevokedWrites cachedRevocations;
+    private @Nullable RevokedRedactions cachedRedactions;
 
     /** Whether the last run has omitted a file whose citation is not verified yet. */
     private boolean awaitsFiles;
@@ -69,7 +70,8 @@ final class StateReconciler {
 
     CompletableFuture<Void> copySnapshot(Room target, String upgraderId) {
         Run run = new Run(target, List.of(upgraderId));
-        return run.updateIndexes().thenCompose(_ -> run.reconcileKeys(run.copier.listSnapshotKeys()))
+        return run.updateIndexes()
+                .thenCompose(_ -> run.reconcileKeys(run.copier.listSnapshotKeys()))
                 .whenComplete((_, _) -> run.graph.releaseMerger());
     }
 
@@ -87,6 +89,7 @@ final class StateReconciler {
                 .thenCompose(_ -> run.reconcileRedactions())
                 .thenCompose(_ -> run.reconcileBackwardBans(room, upgraderId))
                 .thenCompose(_ -> run.reconcileBackwardLevels(room, upgraderId))
+                .thenCompose(_ -> run.cancelRevokedRedactions())
                 .thenCompose(_ -> run.writeReceipts())
                 .thenCompose(_ -> run.reportLostWrites())
                 .whenComplete((_, _) -> run.graph.releaseMerger());
@@ -97,6 +100,7 @@ final class StateReconciler {
         if (cachedGraph == null || !cachedGraph.nodes.equals(nodes)) {
             cachedGraph = new UpgradeGraph(links, nodes);
             cachedRevocations = new RevokedWrites(cachedGraph);
+            cachedRedactions = new RevokedRedactions(links, cachedGraph);
             checkedCopyCount = 0;
         }
         return cachedGraph;
@@ -108,6 +112,7 @@ final class StateReconciler {
         private final UpgradeGraph graph;
         private final StateCopier copier;
         private final RevokedWrites revocations;
+        private final RevokedRedactions redactions;
         private final Map<Room, List<String>> highestMemberIdsByRoom = new HashMap<>();
         private boolean hasCopied;
 
@@ -117,6 +122,7 @@ final class StateReconciler {
             graph = getGraph(target);
             copier = new StateCopier(context, links, graph);
             revocations = Objects.requireNonNull(cachedRevocations);
+            redactions = Objects.requireNonNull(cachedRedactions);
         }
 
         CompletableFuture<Void> updateIndexes() {
@@ -147,6 +153,19 @@ final class StateReconciler {
                     .thenCompose(_ ->
                             hasRevokedWrites.get() ? reconcileRegisters() : CompletableFuture.completedFuture(null))
                     .thenCompose(_ -> runSteps(target, List.of(target), _ -> withdrawRevokedUpgrade()));
+        }
+
+        CompletableFuture<Void> cancelRevokedRedactions() {
+            int changeCount = graph.getChangeCount();
+            return runSteps(target, redactions.listUncheckedPositions(), position -> {
+                        RevokedRedactions.Change change = redactions.findChange(position, graph.getMerger());
+                        if (change != null) {
+                            PowerLevels levels = target.getCurrentState().getPowerLevels();
+                            var _ = authorCopy(
+                                    copier.createCancellation(change), userId -> change.permitsAuthor(levels, userId));
+                        }
+                    })
+                    .thenRun(() -> redactions.finishScan(changeCount));
         }
 
         /** Otherwise a user whose right was revoked would stay the creator of the next room. The closing levels are revoked too. */
@@ -313,8 +332,7 @@ final class StateReconciler {
 
         /** Runs each step when this server may author events in {@code room}. */
         private <T> CompletableFuture<Void> runSteps(Room room, Iterable<T> elements, Consumer<T> step) {
-            return SlicedLoop.runSteps(
-                    context, elements, element -> runStep(room, () -> step.accept(element), 0));
+            return SlicedLoop.runSteps(context, elements, element -> runStep(room, () -> step.accept(element), 0));
         }
 
         /**
@@ -331,7 +349,8 @@ final class StateReconciler {
                 } catch (CheckBudget.ExhaustedException e) {
                     long version = graph.getVersion();
                     return CompletableFuture.supplyAsync(
-                                    () -> graph.getVersion() == version ? restartCount : restartCount + 1, this::queueTask)
+                                    () -> graph.getVersion() == version ? restartCount : restartCount + 1,
+                                    this::queueTask)
                             .thenCompose(nextCount -> runStep(room, step, nextCount));
                 }
             });
@@ -397,7 +416,7 @@ final class StateReconciler {
             ClientErrors.requireStorage(context);
             try {
                 services.rooms().authorEvent(room, authorId, copy.type(), copy.stateKey(), copy.content());
-                hasCopied |= room.equals(target);
+                hasCopied |= room.equals(target) && copy.stateKey() != null;
                 return true;
             } catch (UnauthorizedException | MatrixException e) {
                 if (refusedIds.add(copy.originalId())) {

@@ -165,6 +165,11 @@ final class UpgradeGraph {
         merger = null;
     }
 
+    /** Returns a number that grows whenever the rights of the target's users can have changed. */
+    int getChangeCount() {
+        return indexes.values().stream().mapToInt(WriteIndex::getChangeCount).sum();
+    }
+
     Node getTarget() {
         return nodes.getLast();
     }

@@ -18,6 +18,7 @@ import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RedactionCancellations;
 import org.dunmore.weft.core.view.RetentionPolicies;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class WriteIndex {
             "m.room.pinned_events",
             SEAL_RECEIPT_TYPE,
             RECEIPT_TYPE,
+            RedactionCancellations.EVENT_TYPE,
             WithdrawalRights.EXCLUSION_TYPE,
             UpgradeLinks.TOMBSTONE_TYPE,
             UpgradeLinks.SUBSTITUTE_TYPE);
@@ -284,12 +286,14 @@ final class WriteIndex {
                     : Stream.empty();
         }
         return Stream.concat(
-                streamEvents(successor, new Key(EventTypes.MEMBER, entry.name())).filter(StateWrite::isKick),
+                streamEvents(successor, new Key(EventTypes.MEMBER, entry.name()))
+                        .filter(StateWrite::isKick),
                 streamEvents(successor, key)
                         .filter(levels -> levels.event().getReplacedEvent() != null
                                 && !Objects.equals(
                                         levels.selectEntry(entry).level(),
-                                        successor.getState(levels.event().getFrontierBefore())
+                                        successor
+                                                .getState(levels.event().getFrontierBefore())
                                                 .getPowerLevels()
                                                 .findEntryLevel(entry.section(), entry.name()))));
     }
@@ -360,7 +364,9 @@ final class WriteIndex {
                 && (snapshot.isCreator(entry.name())
                         || room.getCurrentState().getPowerLevels().isCreator(entry.name()));
         boolean isDeferred = write.level() == null && entry.section().equals(LevelDocument.USERS) && defersUserLevels;
-        return isCreatorEntry || isDeferred || Objects.equals(write.level(), snapshot.findEntryLevel(entry.section(), entry.name()))
+        return isCreatorEntry
+                        || isDeferred
+                        || Objects.equals(write.level(), snapshot.findEntryLevel(entry.section(), entry.name()))
                 ? null
                 : write;
     }

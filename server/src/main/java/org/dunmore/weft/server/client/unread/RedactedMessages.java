@@ -12,6 +12,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RedactionCancellations;
 import org.dunmore.weft.core.view.Redactions;
 import org.dunmore.weft.core.view.RoomView;
 
@@ -94,8 +95,10 @@ public final class RedactedMessages {
         return stateEventCount - startIndex > MAX_SEARCH_COUNT
                 ? 0
                 : IntStream.range(startIndex, stateEventCount)
-                        .map(index ->
-                                view.findFirstGapBound(graph.getEvent(index).getPosition()))
+                        .mapToObj(graph::getEvent)
+                        .mapToInt(event -> event.getType().equals(RedactionCancellations.EVENT_TYPE)
+                                ? 0
+                                : view.findFirstGapBound(event.getPosition()))
                         .min()
                         .orElseThrow();
     }
