@@ -5,5 +5,6 @@
 - **Cause.** The join was repeated only at the user's first message, after the copy of the join rule.
 - **Fix.** The destroyed joins that waiting events prove are repeated before a join rule.
 - **Test.** `FinalGapTest.messageOfAUserWhoseDestroyedJoinPrecedesAStricterJoinRuleIsSentAgain`.
-- **Open.** In a room that was invite-only before the gap, the server would have to invent an inviter (`messageOfAUserWithADestroyedInviteIsSentAgain`). An earlier leave of the user cannot be told from one after the rebuild without a comparison of clocks.
-- **Cost.** None.
+- **A destroyed invite.** No intact event names the inviter, but the accepted message proves that there was one. The local member with the highest level repeats the invite (`messageOfAUserWithADestroyedInviteIsSentAgain`). It ends at once if the account may not join.
+- **Open.** An earlier leave of the user cannot be told from one after the rebuild without a comparison of clocks (`messageOfAUserWithADestroyedSecondJoinIsSentAgain`).
+- **Cost.** The invite has a sender who may not have written the destroyed one.

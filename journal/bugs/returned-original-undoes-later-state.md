@@ -1,17 +1,23 @@
 # A state event that returned after its reissue undid later changes
 
-- **Found by** the tester of the operator's tools.
+- **Found by** the tester of the operator's tools, and the tester of the first fix.
 - **How it showed.** A rebuild sent a topic, a ban, a kick and a join rule again. Users redacted the topic, lifted the ban and opened the room. The restore of an earlier backup then showed the topic again, banned the user and closed the room.
-- **Cause.** Only returned messages were erased. A returned state event is concurrent with everything that followed its copy, and the stricter value wins.
-- **Fix.** `SupersededState` erases the original too. Where it wins, the last change that followed its copy is sent again once the room has recovered, if a local user made it and may still make it. A key with any other concurrent change is left alone.
-- **Test.** `ReissuedStateTest`.
-- **Open.** The server cannot sign for another server's user, so such a join, unban or topic stays undone (`laterJoinOfARemoteUserStays`). So does a join that only the returned join rule cancels. Power levels are not sent again (`laterPromotionStays`).
-- **Rejected.** A restore could omit the originals. But they are a part of the backup's log, a late member returns them as well, and the events of the gap, which the operator wants back, cancel later changes in the same way.
-- **Cost.** One or two more events for each such key, and the original's state holds until the recovery ends. Members that got an original before its erasure show its text until they get the proof, which is now published without the usual delay.
+  It also undid later promotions, and canceled the actions of a moderator whose later demotion was sent again.
+- **Cause.** A returned state event is concurrent with everything that followed its copy, and the stricter value wins. Likewise the copy is concurrent with the destroyed events before the original.
+- **First fix.** It repeated the last change of each key that had an original. That missed power levels, other servers' changes, and everything that an original canceled under another key.
+- **Fix.** `ReissueConflicts` resolves the two branches by themselves. Each register must have its value from the branch of the copies, or else from that of the originals. `SupersededState` writes each difference again.
+  If its sender cannot, the sender of an original does, but only if the state without the duplicates has the same winner. So a real concurrent demotion still cancels.
+  A [replacement](../../docs/spec/replacements.md) that follows the originals marks the repair as done. Without that mark, a start months later could repeat a ban that had been canceled for another reason.
+- **Test.** `ReissuedStateTest`, and `ReissueDifferentialTest`, which sends the same random requests to a damaged federation and to a control. `-Dweft.reissue.seeds` sets its number of seeds.
+- **Cost.** One event for each undone change, possibly in the name of another local user. The merged state holds until the recovery ends. The comparison runs in one task, and reads all state events and redactions of the room.
 
-The tester of this fix found three more faults:
+## Open
 
-- **A leave and a rejoin, both reissued, left the user out:** each leave cancels the other branch's join. The copy is now sent again too if neither it nor its original wins.
-- **Peers got originals before their erasure,** because a restore had yet to import the copies. A salvaged copy now counts as held (`ReissuedEventRecoveryTest.originalIsErasedAtTheStartIfItsCopyIsSalvaged`). After a restore onto a new disk, the copies are elsewhere, so that remains.
-- **Open:** if a moderator's action and a later demotion were both reissued, each demotion cancels the other branch's action, and the moderator may not repeat it (`actionOfAModeratorWhoWasDemotedAfterItStays`).
-- **Open, not attempted:** a redaction or an edit that returns from a second gap names the original, and does not reach the copy (`ReissuedEventRecoveryTest.redactionOfAnOriginalRemovesItsCopy`).
+No server can sign the join of another server's user (`laterJoinOfARemoteUserStays`).
+
+| Option | Fault |
+|---|---|
+| Let the resolver ignore a replaced state event | It needs a new room version. An origin could also withdraw its own bans and leaves |
+| Cancel the original by a concurrent event | Only a kick, ban or demotion of its sender does so. That cancels their other events too, and a creator has none |
+| Never import an original | A late member's later events descend from it, so the room would never converge |
+| Let a restore omit the originals | It would also omit other servers' events that follow them. The destroyed events would return without the originals that had replaced their values |

@@ -52,8 +52,7 @@ final class CutPointPlanner {
             mergedWeight += weight;
             trackCoverage(start, end, unsignedPositions);
             clearedPositions.set(end - 1, !uncoveredPositions.isEmpty());
-            // A cut point also ends the stored rows of the open segment.
-            if (!uncoveredPositions.isEmpty() && end >= (room.getLength() & -Segment.ROW_COUNT)) {
+            if (!uncoveredPositions.isEmpty() && end == room.getLength()) {
                 requireCutPoint(end);
             }
             if (uncoveredPositions.isEmpty()) {

@@ -160,33 +160,45 @@ final class EventLog implements RowContext {
         }
     }
 
-    /** Replaces each row of a full segment for which {@code encoder} returns another. Writes nothing if that throws. */
+    /** Replaces each row of a segment for which {@code encoder} returns another. Writes nothing if that throws. */
     void rewriteSegment(int startPosition, Function<StoredEvent, @Nullable ByteWriter> encoder) {
-        Segment segment = loadSegment(startPosition);
+        Segment segment = readSegment(startPosition);
         Segment rewritten = segment.copyWithRows(rowIndex -> {
             caches.rows().remove(roomNumber, startPosition + rowIndex);
             return encoder.apply(new StoredEvent(
                     this, segment.data.getBuffer(), segment.rowOffsets[rowIndex], startPosition + rowIndex));
         });
         if (!rewritten.hasSameRows(segment)) {
-            caches.segments().removeSegment(roomNumber, startPosition);
-            storeSegment(startPosition, rewritten, COMPRESSION);
+            replaceSegment(startPosition, rewritten);
         }
     }
 
-    /** Clears {@link StoredEvent#CUT_POINT} in the rows at {@code positions}, which are in full segments. */
+    /** Clears {@link StoredEvent#CUT_POINT} in the rows at {@code positions}, which exclude the last row. */
     void clearCutPoints(BitSet positions) {
         for (int position = positions.nextSetBit(0); position >= 0; ) {
             int startPosition = position & -Segment.ROW_COUNT;
-            Segment segment = loadSegment(startPosition).copyWithRows(_ -> null);
+            Segment segment = readSegment(startPosition).copyWithRows(_ -> null);
             while (position >= 0 && position < startPosition + Segment.ROW_COUNT) {
                 segment.data.getBuffer()[segment.rowOffsets[position - startPosition]] &= ~StoredEvent.CUT_POINT;
                 caches.rows().remove(roomNumber, position);
                 position = positions.nextSetBit(position + 1);
             }
+            replaceSegment(startPosition, segment);
+            store.commitWritesIfLarge();
+        }
+    }
+
+    private Segment readSegment(int startPosition) {
+        return startPosition == getOpenStart() ? loadWholeTail() : loadSegment(startPosition);
+    }
+
+    private void replaceSegment(int startPosition, Segment segment) {
+        if (startPosition == getOpenStart()) {
+            storeTailRows(startPosition, segment, 0);
+            caches.tails().put(roomNumber, 0, segment);
+        } else {
             caches.segments().removeSegment(roomNumber, startPosition);
             storeSegment(startPosition, segment, COMPRESSION);
-            store.commitWritesIfLarge();
         }
     }
 

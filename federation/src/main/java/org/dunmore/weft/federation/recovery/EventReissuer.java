@@ -247,8 +247,9 @@ public final class EventReissuer {
     /** Call it for an accepted event of {@code userId}, which proves a join. A leave in the room may be later than that. */
     private void repeatDestroyedJoin(String userId) {
         Membership membership = room.getCurrentState().getMembership(userId);
-        if (membership == Membership.NONE
-                && !room.getCurrentState().getJoinRule().equals("public")) {
+        boolean needsInvite = membership == Membership.NONE
+                && !room.getCurrentState().getJoinRule().equals("public");
+        if (needsInvite) {
             repeatDestroyedInvite(userId);
         }
         if (membership == Membership.NONE || membership == Membership.INVITE) {
@@ -257,6 +258,10 @@ public final class EventReissuer {
             } catch (UnauthorizedException _) {
                 // No local user may invite, so the user's events are abandoned.
             }
+        }
+        if (needsInvite && room.getCurrentState().getMembership(userId) == Membership.INVITE) {
+            // The account may not join, or may have another holder, who must not get the invite.
+            authorMembership(userId, userId, "leave");
         }
     }
 
@@ -269,11 +274,7 @@ public final class EventReissuer {
                 .stream()
                 .map(StateEvent::getStateKey)
                 .max(Comparator.comparingLong(state.getPowerLevels()::getUserLevel))
-                .ifPresent(inviter -> authorCopy(new EventBody(
-                        inviter,
-                        EventTypes.MEMBER,
-                        userId,
-                        "{\"membership\":\"invite\"}".getBytes(StandardCharsets.UTF_8))));
+                .ifPresent(inviter -> authorMembership(inviter, userId, "invite"));
     }
 
     /** If {@code body} kicks or bans a local user, ends that membership in the user's own name. */
@@ -282,12 +283,16 @@ public final class EventReissuer {
         String userId = Objects.requireNonNullElse(body.stateKey(), "");
         return (membership == Membership.LEAVE || membership == Membership.BAN)
                         && Identifiers.isUserOfServer(userId, context.getServerName())
-                ? authorCopy(new EventBody(
-                        userId,
-                        EventTypes.MEMBER,
-                        userId,
-                        "{\"membership\":\"leave\"}".getBytes(StandardCharsets.UTF_8)))
+                ? authorMembership(userId, userId, "leave")
                 : null;
+    }
+
+    private @Nullable StoredEvent authorMembership(String sender, String userId, String membership) {
+        return authorCopy(new EventBody(
+                sender,
+                EventTypes.MEMBER,
+                userId,
+                ("{\"membership\":\"" + membership + "\"}").getBytes(StandardCharsets.UTF_8)));
     }
 
     void reportLoss() {

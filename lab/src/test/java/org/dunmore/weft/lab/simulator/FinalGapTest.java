@@ -106,6 +106,17 @@ class FinalGapTest {
     }
 
     @Test
+    void repeatedInviteEndsIfTheAccountMayNotJoin() {
+        SimulatedUser latecomer = joinPrivateRoomInDestroyedSegment();
+        sendText(latecomer, "local");
+
+        rebuildWithFinalGap(() -> server.getNode().getRooms().setLostJoinAuthor((_, _) -> {}));
+
+        assertThat(fixture.getRoom(0).getCurrentState().getMembership(latecomer.id()))
+                .isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
     @ExpectedToFail(value = "the leave may be later than the rebuild", withExceptions = AssertionError.class)
     void messageOfAUserWithADestroyedSecondJoinIsSentAgain() {
         sendText(rejoinInDestroyedSegment(), "local");
@@ -289,10 +300,15 @@ class FinalGapTest {
     }
 
     private void rebuildWithFinalGap() {
+        rebuildWithFinalGap(() -> {});
+    }
+
+    private void rebuildWithFinalGap(Runnable startListener) {
         fixture.getServer(1).kill();
         getDisk().delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), destroyedPosition));
         simulation.awaitResult(fixture.getUser(0).createRoom("invite"));
         fixture.restartServer(0, SalvageTest::rebuildStore);
+        startListener.run();
         simulation.runFor(5000);
         server.getProcess()
                 .runTask(() -> server.getNode()

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stub whose chunk no archive has replaces no readable event, and causes no endless transfer. */
 @Tag("slow")
@@ -96,9 +95,6 @@ class LostChunkTest extends EvictionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a stub keeps its signature for a cut point of the open segment",
-            withExceptions = AssertionError.class)
     void restoreKeepsReturnedHistoryOfAChainThatContinuesInTheOpenSegment() {
         fixture.sendMessage(0);
         fixture.awaitConvergence(0, 1);
