@@ -33,6 +33,10 @@ class BackupOverflowTest {
 
     @Test
     void timerMovesTheKeyIntoTheLog() {
+        assertTimerMovesKey();
+    }
+
+    private void assertTimerMovesKey() {
         server.restartAndRunLongTimers();
 
         assertThat(listKeys(Table.BACKUP_KEY_OVERFLOW)).isEmpty();
@@ -61,7 +65,7 @@ class BackupOverflowTest {
         assertThat(listKeys(Table.BACKUP_KEYS)).isEmpty();
 
         condition.accept(false);
-        timerMovesTheKeyIntoTheLog();
+        assertTimerMovesKey();
     }
 
     private List<byte[]> listKeys(Table table) {
