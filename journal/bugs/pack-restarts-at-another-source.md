@@ -7,6 +7,7 @@
 - **Test.** `FlappingLinkTest.packResumesFromTheLongestPartOfAnySource`.
 - **Still open.** Sources whose packs differ in their bytes, and different receivers, share no part. Nothing makes a contact return to the pair that has made most progress:
   8 of 120 runs exceed P4's 1.5 copies, against 10 before (`gapCrossesAFlappingLinkWithinItsBound`).
+  Most of those had [another cause](resumed-pack-is-rebuilt-with-other-bytes.md).
 - **Why the bytes differ.** In seeds 70 and 77, the six servers of a hub hold the same history as packs of the same length, in six different forms. Each logged the hub's concurrent joins in its own order,
   and the first 200 bytes list them. A join takes whichever source connects first in a contact, and leaves it after 8 s for the server that it names, so it collects a part of each form.
   Not built: returning to the source of the longest part. It would not help the other direction of those runs, where each contact brings another receiver.

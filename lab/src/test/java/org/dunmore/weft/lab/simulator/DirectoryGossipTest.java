@@ -17,6 +17,7 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DirectoryGossipTest {
     private static final int SERVER_COUNT = 20;
@@ -80,6 +81,14 @@ class DirectoryGossipTest {
         simulation.runFor(5000);
 
         assertThat(recordCount).hasValueLessThan(serverCount * serverCount * 3 / 2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a seed admits all handshakes at once, and they take it about as long as the longest timeout",
+            withExceptions = AssertionError.class)
+    void serversThatStartAtOnceGetTheDirectoryFromOverloadedSeeds() {
+        serversThatStartAtOnceTakeOneCopyFromBusySeeds(200);
     }
 
     /** The new server turns to the second seed while the first is paused. */

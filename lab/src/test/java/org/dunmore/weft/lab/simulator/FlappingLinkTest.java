@@ -53,10 +53,10 @@ class FlappingLinkTest {
 
     @Test
     @ExpectedToFail(
-            value = "each contact can join another pair of servers, whose pack differs or has its own partial copy",
+            value = "each contact can join another pair of servers, which has its own partial copy",
             withExceptions = AssertionError.class)
     void gapCrossesAFlappingLinkWithinItsBound() {
-        LongStream.of(70, 77, 13, 5, 103, 115).forEach(seed -> new FlappingRun(seed, false).runSeed());
+        LongStream.of(115, 70, 77, 13, 5, 103).forEach(seed -> new FlappingRun(seed, false).runSeed());
     }
 
     /** Servers 1 to 3 hold the same pack, and each contact reaches only one of them. Server 5 reconnects in between. */
