@@ -7,6 +7,6 @@
 - **Fix.** A resumed stream takes the stored or cached pack if that has the requested number of events. A pack of several chunks is never too small to be reused.
   So the servers of a site also offer the same bytes, and one can continue the part of another. 1 of the 120 runs still exceeds the bound, and none of 138 further ones.
 - **Test.** `FlappingLinkTest.packResumesFromASourceThatHasReceivedIt`.
-- **Still open.** Different receivers share no part, and a stall timeout that expires over several contacts adds a further pair to the link (`gapCrossesAFlappingLinkWithinItsBound`).
+- **Still open.** Different receivers share no part, so three that take turns get 3.4 copies. And a stall timeout that expires over several contacts adds a further pair to the link (`gapCrossesAFlappingLinkWithinItsBound`).
   A pack of under 128 KiB is only cached, and starts once more if the cache drops it.
 - **Cost.** Adjacent packs of over 16 kB and under 256 events are no longer merged, which costs a signature each.

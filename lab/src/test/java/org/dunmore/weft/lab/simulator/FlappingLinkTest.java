@@ -56,7 +56,38 @@ class FlappingLinkTest {
             value = "each contact can join another pair of servers, which has its own partial copy",
             withExceptions = AssertionError.class)
     void gapCrossesAFlappingLinkWithinItsBound() {
-        LongStream.of(115, 70, 77, 13, 5, 103).forEach(seed -> new FlappingRun(seed, false).runSeed());
+        assertThat(measureCopiesToRotatingReceivers()).as("copies of the gap").isLessThan(1.5);
+        LongStream.of(70, 77, 13, 5, 103, 115).forEach(seed -> new FlappingRun(seed, false).runSeed());
+    }
+
+    /** Each contact of server 3 reaches the next of servers 0 to 2. The random seeds have such contacts too, but depend on timing. */
+    private static double measureCopiesToRotatingReceivers() {
+        TreeFixture fixture = new TreeFixture("aaabb").addLink("ab", 64_000, 200);
+        Simulation simulation = fixture.startServers().simulation;
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2, 3, 4);
+        List<SimulatedServer> hub = fixture.selectSites("a");
+        List<SimulatedServer> camp = fixture.selectSites("b");
+        fixture.cutSites("a", "b");
+        int messageCount = 10;
+        int textLength = 50_000;
+        // Server 3 cannot divide the pack that it has received from server 4.
+        fixture.network.isolateServer(simulation.getServer(4));
+        EventId eventId = simulation.awaitResult(simulation.getUser(4).sendMessages(roomId, messageCount, textLength));
+        simulation.runFor(30_000);
+        fixture.network.healNetwork(simulation.selectServers(3), simulation.selectServers(4));
+        simulation.awaitConvergence(roomId, camp);
+        simulation.getServer(4).kill();
+        long startBytes = fixture.network.countBytes(camp, hub);
+
+        for (int index = 0; index < 40 && !hub.getFirst().hasEvent(roomId, eventId); index++) {
+            fixture.network.healNetwork(simulation.selectServers(index % hub.size()), camp);
+            simulation.runFor(12_000);
+            fixture.cutSites("a", "b");
+            simulation.runFor(40_000);
+        }
+
+        // A random letter takes 5 bits.
+        return (fixture.network.countBytes(camp, hub) - startBytes) / (messageCount * textLength * 5 / 8.0);
     }
 
     /** Servers 1 to 3 hold the same pack, and each contact reaches only one of them. Server 5 reconnects in between. */
