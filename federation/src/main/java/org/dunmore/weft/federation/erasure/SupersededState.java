@@ -59,7 +59,7 @@ final class SupersededState {
     private boolean repeatChange(Change change, boolean usesSubstitute) {
         StateEvent event = change.event();
         if (event.getType().equals(EventTypes.MEMBER)) {
-            admitUser(event, usesSubstitute);
+            repeatPreconditions(event, usesSubstitute);
             if (event.getMembership() != Membership.JOIN && getMembership(event) == event.getMembership()) {
                 return true;
             }
@@ -69,8 +69,12 @@ final class SupersededState {
                 listSenders(event.getSender(), usesSubstitute), event.getType(), event.getStateKey(), content);
     }
 
-    /** Repeats the unban and the invite that {@code member} needs. No server can repeat the join of another's user. */
-    private void admitUser(StateEvent member, boolean usesSubstitute) {
+    /** Repeats the kick, the unban and the invite that {@code member} needs. No server can repeat the join of another's user. */
+    private void repeatPreconditions(StateEvent member, boolean usesSubstitute) {
+        if (getMembership(member) == Membership.JOIN
+                && (member.getMembership() == Membership.INVITE || member.getMembership() == Membership.KNOCK)) {
+            repeatMembership(member, event -> event.getMembership() == Membership.LEAVE, "leave", usesSubstitute);
+        }
         if (getMembership(member) == Membership.BAN && member.getMembership() != Membership.BAN) {
             repeatMembership(
                     member,

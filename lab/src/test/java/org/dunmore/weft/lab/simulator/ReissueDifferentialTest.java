@@ -55,8 +55,9 @@ class ReissueDifferentialTest {
     private final List<String> history = new ArrayList<>();
     private final List<Integer> authorsByText = new ArrayList<>();
 
+    /** With seed 22, a duplicate promotion cancels the kick that precedes an invite. */
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("weft.reissue.seeds", 3));
+        return LongStream.concat(LongStream.range(0, Long.getLong("weft.reissue.seeds", 3)), LongStream.of(22));
     }
 
     @ParameterizedTest

@@ -7,14 +7,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Replacement;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 0 loses its disk after a rebuild has reissued a message. Server 1, the room's other member, is down. Server 2 is a replica. */
 class ReissuedEventRecoveryTest {
@@ -154,6 +157,47 @@ class ReissuedEventRecoveryTest {
         assertThat(List.of(0, 1)).allMatch(index -> fixture.isErased(index, copyId));
     }
 
+    @Test
+    @ExpectedToFail(value = "the reaction names the original", withExceptions = AssertionError.class)
+    void reactionOfALateMemberReachesTheCopy() {
+        EventId copyId = listShownIds(0).getFirst();
+        fixture.splitNetwork(1);
+        fixture.getServer(1).start();
+        simulation.runFor(30_000);
+        sendChild(1, Relation.ANNOTATION);
+
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(120_000);
+
+        assertThat(listParentIds()).contains(copyId);
+    }
+
+    @Test
+    void editOfAnOriginalWaitsForItsAuthorToJoinAgain() {
+        EventId copyId = listShownIds(0).getFirst();
+        simulation.awaitResult(fixture.getServer(0).getUser("member").joinRoom(fixture.roomId()));
+        simulation.runFor(60_000);
+        fixture.splitNetwork(0);
+        SimulatedServer.Snapshot replaced = server.takeSnapshot();
+        fixture.restartServer(0, stopped -> stopped.restoreBackup(intactBackup));
+        simulation.runFor(30_000);
+        EventId editId = sendChild(0, Relation.REPLACE);
+        simulation.checker.erasures.exemptEvent(editId);
+        fixture.setMembership(0, 0, "leave");
+        fixture.restartServer(0, stopped -> stopped.salvageEvents(replaced));
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(60_000);
+        acceptLoss();
+        assertThat(fixture.isErased(0, originalId)).isTrue();
+        assertThat(fixture.isErased(0, editId)).isFalse();
+
+        simulation.awaitResult(fixture.getUser(0).joinRoom(fixture.roomId()));
+        fixture.restartServer(0, _ -> {});
+        simulation.runFor(60_000);
+
+        assertThat(listParentIds()).containsExactly(copyId);
+    }
+
     /** Server 2 joins, and so holds the copy without the original. */
     @Test
     void membersShowNoOriginalWhileItsOriginIsDown() {
@@ -225,6 +269,24 @@ class ReissuedEventRecoveryTest {
         assertThat(receivedContents)
                 .as("the contents that server 1 received")
                 .noneMatch(content -> content.contains("text"));
+    }
+
+    private EventId sendChild(int serverIndex, String relationType) {
+        SimulatedUser sender = fixture.getUser(serverIndex);
+        String content =
+                "{\"m.relates_to\":{\"rel_type\":\"%s\",\"event_id\":\"%s\"}}".formatted(relationType, originalId);
+        return simulation.awaitResult(
+                sender.sendEvents(fixture.roomId(), List.of(sender.createBody(TYPE, null, content))));
+    }
+
+    private List<EventId> listParentIds() {
+        Room room = fixture.getRoom(0);
+        return IntStream.range(0, room.getLength())
+                .mapToObj(room::getEvent)
+                .filter(event -> event.getType().equals(TYPE))
+                .flatMap(event -> Stream.ofNullable(Relation.fromBody(event.getBody())))
+                .map(Relation::parentId)
+                .toList();
     }
 
     private RoomView getView(int serverIndex) {
