@@ -11,8 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The end of the right to a file by its ID, and the availability of such a file during faults. */
@@ -125,6 +131,34 @@ class FileRightByIdTest extends FederationFixture {
         federation.startServer("north");
 
         assertThat(pollDownloadStatus(carol, uri)).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "east"})
+    void lostUncitedUploadReturnsFromAServerThatHasFetchedIt(String readerServerName) throws Exception {
+        JsonClient bob = addSouth();
+        federation.addServer("east");
+        JsonClient carol = federation.registerUser(readerServerName, "carol");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        // The server log takes no upload over a metered link.
+        federation.stopServer("north");
+        federation.editConfig("north", "[federation]", "[federation]\nsite = \"camp\"\nmetered = true");
+        // Other servers rarely dial a metered one.
+        String seeds = Stream.of("south", "east")
+                .map(name -> ServerConfig.load(federation.getConfigFile(name)).federation().listen())
+                .map(address -> '"' + HostAndPort.format(address) + '"')
+                .collect(Collectors.joining(", "));
+        federation.editConfig("north", "seeds = []", "seeds = [" + seeds + "]");
+        federation.startServer("north");
+        String uri = uploadFile(alice, CONTENT);
+        assertThat(pollDownloadStatus(bob, uri)).isEqualTo(200);
+        federation.stopServer("north");
+        Files.delete(directory.resolve("north/data/media/uploads" + uri.substring(uri.lastIndexOf('/'))));
+
+        federation.startServer("north");
+
+        assertThat(pollDownloadStatus(carol, uri)).isEqualTo(200);
+        assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
     }
 
     @Test
