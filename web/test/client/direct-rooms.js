@@ -167,6 +167,43 @@ test("an invite that is accepted in a split completes after the heal, also after
   assert.equal(await page.locator("#room-list .error").count(), 0);
 });
 
+test("an acceptance of an invite that ended while the page was closed does not apply to a later invite", async () => {
+  const [user, partner] = await pages.registerUsers(0, 0);
+  const { room_id: roomId } = await partner.callApi("POST", "/createRoom", { invite: [user.id] });
+  const page = await pages.logInUser(user);
+  await page.route("**/join/**", (route) => route.fulfill({ status: 502, json: { errcode: "M_UNKNOWN" } }));
+  await clickButton(page, "Accept");
+  await page.getByText("No server of this room is reachable").waitFor();
+  await page.goto("about:blank");
+  await page.unroute("**/join/**");
+  await partner.callApi("POST", `/rooms/${roomId}/kick`, { user_id: user.id });
+  await user.callApi("POST", "/createRoom", { name: "Marker" });
+  await page.goto(page.link.url);
+  await page.locator("#room-list").getByText("Marker").waitFor();
+  await page.getByRole("button", { name: "Accept" }).waitFor({ state: "detached" });
+
+  await partner.callApi("POST", `/rooms/${roomId}/invite`, { user_id: user.id });
+  await user.callApi("POST", "/createRoom", { name: "Later" });
+  await page.locator("#room-list").getByText("Later").waitFor();
+
+  await clickButton(page, "Decline");
+  await partner.waitForMembership(roomId, user, "leave");
+});
+
+test("a direct message opens the replacement of an upgraded chat", async () => {
+  const [user, partner] = await pages.registerUsers(0, 0);
+  const roomId = await createDirectRoom(user, partner);
+  await user.callApi("PUT", getDirectPath(user), { [partner.id]: [roomId] });
+  await partner.callApi("POST", `/join/${roomId}`, {});
+  const upgrade = await user.callApi("POST", `/rooms/${roomId}/upgrade`, { new_version: "org.dunmore.weft.3" });
+  await user.waitForMembership(upgrade.replacement_room, partner, "join");
+  const page = await pages.logInUser(user);
+
+  await startChat(page, partner.id);
+
+  assert.equal(await readOpenRoomId(page), upgrade.replacement_room);
+});
+
 test("two users who start a chat with each other in a split continue in one room", async (context) => {
   const users = await pages.registerUsers(0, 1);
   const userPages = await Promise.all(users.map((user) => pages.logInUser(user, DESKTOP)));

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, DESKTOP, saveScreenshot } from "../fixture.js";
+import { assertKnownFailure, clickButton, DESKTOP, saveScreenshot } from "../fixture.js";
 import { confirmAction, findMessage, findPerson, findRow, pages, selectRoom, sendText } from "../pages.js";
 
 async function createRoom(owner, options, ...members) {
@@ -15,6 +15,19 @@ async function createRoom(owner, options, ...members) {
   }
   return roomId;
 }
+
+test("expected to fail: an upgrade of a room without messages shows no unread message", async () => {
+  const [owner, member] = await pages.registerUsers(0, 0);
+  const roomId = await createRoom(owner, { name: "Pumps" }, member);
+  const upgrade = await owner.callApi("POST", `/rooms/${roomId}/upgrade`, { new_version: "org.dunmore.weft.3" });
+  await owner.waitForMembership(upgrade.replacement_room, member, "join");
+  const page = await pages.logInUser(member);
+  await page.locator("#room-list").getByText("Pumps").first().waitFor();
+
+  const badgeCount = await page.locator("#room-list .count").count();
+
+  assertKnownFailure(() => assert.equal(badgeCount, 0));
+});
 
 test("pages follow an upgrade in a split, and keep drafts and concurrent messages", async (context) => {
   const [owner, member] = await pages.registerUsers(0, 1);

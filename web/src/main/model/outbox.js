@@ -16,6 +16,7 @@ import { NO_RECIPIENT_CODE } from "./key-exchange.js";
 import { Room } from "./room.js";
 import { listValues, ownUserId, readValue, session, writeValue } from "./storage.js";
 import { Task } from "./task.js";
+import { fetchSuccessorId } from "./upgrades.js";
 
 const OWN_MESSAGES_FILTER = JSON.stringify({ types: MESSAGE_TYPES, senders: [ownUserId] });
 const CHECK_INTERVAL_MILLIS = 1000;
@@ -43,6 +44,7 @@ export const REDACTED_ORIGINAL_CODE = "ORG.DUNMORE.WEFT_REDACTED_ORIGINAL";
  * @property {Attempt} [firstAttempt]
  * @property {{status: number, body: Record<string, any>}} [failure] the response to the last attempt
  * @property {boolean} [isRefused] whether the server refused it permanently
+ * @property {boolean} [precedesUpgrade] whether its room had no replacement when it refused the message
  * @property {string} [eventId] set once the server has saved it
  * @property {boolean} [isHidden] whether the server has saved it, but a seal hides it
  */
@@ -111,7 +113,7 @@ export class Outbox {
       const successor = room && findSuccessor(room);
       const roomId = room?.isEncrypted() && !successor?.isEncrypted() ? undefined : successor?.id;
       const relation = convertForSuccessor(message.relation);
-      if (roomId && !message.reactionTargetId)
+      if (roomId && !message.reactionTargetId && !message.precedesUpgrade)
         this.#updateMessage(message, {
           roomId,
           relation,
@@ -170,7 +172,8 @@ export class Outbox {
       if (failure.body.errcode === "M_DUPLICATE_ANNOTATION") return this.removeMessage(message);
       if (failure.body.errcode === ENCRYPTED_ROOM_CODE) return room.markEncrypted();
       const isRefused = !failure.isTemporary();
-      this.#updateMessage(message, { failure: { status: failure.status, body: failure.body }, isRefused });
+      const precedesUpgrade = failure.status === 403 && !(await fetchSuccessorId(room.id));
+      this.#updateMessage(message, { failure: { status: failure.status, body: failure.body }, isRefused, precedesUpgrade });
       if (!isRefused) throw error;
     }
   }

@@ -145,7 +145,9 @@ class FileRightByIdTest extends FederationFixture {
         federation.editConfig("north", "[federation]", "[federation]\nsite = \"camp\"\nmetered = true");
         // Other servers rarely dial a metered one.
         String seeds = Stream.of("south", "east")
-                .map(name -> ServerConfig.load(federation.getConfigFile(name)).federation().listen())
+                .map(name -> ServerConfig.load(federation.getConfigFile(name))
+                        .federation()
+                        .listen())
                 .map(address -> '"' + HostAndPort.format(address) + '"')
                 .collect(Collectors.joining(", "));
         federation.editConfig("north", "seeds = []", "seeds = [" + seeds + "]");
