@@ -45,6 +45,7 @@ public interface Protocol {
             Message.RoomDigests.FEATURE,
             Message.Pull.FEATURE,
             Message.Pull.EXPIRY_FEATURE,
+            Message.Pull.REDACTIONS_FEATURE,
             Message.RangeRequest.FEATURE,
             Message.InviteReport.FEATURE,
             Message.InviteDecline.FEATURE,

@@ -31,6 +31,7 @@ public final class RoomView {
     private final RightRevocations revocations;
     private final Redactions redactions;
     private final Retractions retractions;
+    private final ReportedRedactions reports;
     private final Consumer<Room> expiryListener;
     private BiConsumer<StoredEvent, StoredEvent> redactionListener = (_, _) -> {};
     private @Nullable HistoryOrder order;
@@ -64,6 +65,7 @@ public final class RoomView {
         seals = new Seals(room, ancestry, revocations);
         redactions = new Redactions(store, room, seals, revocations);
         retractions = new Retractions(store, room, ancestry, seals, redactions, new EditSweeps(store, this));
+        reports = new ReportedRedactions(room, ancestry);
         restricted = store.get(Table.RESTRICTED_ROOMS.createKey(room.getNumber())) != null;
     }
 
@@ -87,6 +89,12 @@ public final class RoomView {
     /** {@code listener} receives a target and its redaction whenever either is shown while the redaction takes effect. */
     public void setRedactionListener(BiConsumer<StoredEvent, StoredEvent> listener) {
         redactionListener = listener;
+    }
+
+    /** Returns the reports, which are valid until the room's next event. */
+    public ReportedRedactions getReportedRedactions() {
+        updateState();
+        return reports;
     }
 
     public RightRevocations getRevocations() {
@@ -251,13 +259,15 @@ public final class RoomView {
     public boolean isUnmoderated(EventId id, String sender) {
         updateState();
         return !redactions.isTargeted(id)
+                && !reports.hidesEvent(id)
                 && !seals.namesSender(sender)
                 && !room.getRestrictions().hidesEvent(id, sender);
     }
 
     /** Returns whether any redaction names {@code event}, in effect or not. */
     public boolean isRedactionTarget(StoredEvent event) {
-        return redactions.isTargeted(event) || room.getRestrictions().hidesEvent(event);
+        updateReports();
+        return redactions.isTargeted(event) || isHiddenWithoutRedaction(event);
     }
 
     public ViewDependencies createDependencies() {
@@ -359,10 +369,18 @@ public final class RoomView {
         if (redaction != null) {
             redactionListener.accept(event, redaction);
         }
-        return redaction == null
-                        && (body.erasure() != null || room.getRestrictions().hidesEvent(event))
-                ? event
-                : redaction;
+        return redaction == null && (body.erasure() != null || isHiddenWithoutRedaction(event)) ? event : redaction;
+    }
+
+    /** Returns whether a redaction or seal that is not in the log covers {@code event}. */
+    private boolean isHiddenWithoutRedaction(StoredEvent event) {
+        return room.getRestrictions().hidesEvent(event) || reports.hidesEvent(event);
+    }
+
+    private void updateReports() {
+        if (reports.updateEntries()) {
+            ruleVersion++;
+        }
     }
 
     private int findBanPosition(String userId) {
@@ -371,6 +389,7 @@ public final class RoomView {
     }
 
     private void updateState() {
+        updateReports();
         int oldShownLength = shownLength;
         shownLength = room.getLength();
         if (frontier == room.getCurrentFrontier()) {

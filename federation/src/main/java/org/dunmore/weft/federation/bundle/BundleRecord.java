@@ -35,8 +35,8 @@ record BundleRecord(int type, byte[] payload) {
     }
 
     static BundleRecord fromMessage(Message message) {
-        boolean isOptional =
-                message instanceof Message.Pull pull && pull.subject().compareTo(Message.PullSubject.BANS) > 0;
+        boolean isOptional = message instanceof Message.Pull pull
+                && !pull.subject().getFeature().equals(Message.Pull.FEATURE);
         return new BundleRecord(isOptional ? OPTIONAL_PULL : MESSAGE, MessageCodec.encode(message));
     }
 

@@ -124,8 +124,17 @@ public final class Eraser {
         ProofIndex index = new ProofIndex(context);
         ProofAnnouncer announcer = new ProofAnnouncer(context, pulls, jobs, index, views, topLevelServers);
         notices = new LegacyNotices(context, gateway, outbox, jobs, index, announcer);
+        RedactionPulls redactionPulls = new RedactionPulls(
+                context,
+                gateway,
+                pulls,
+                views,
+                topLevelServers,
+                new RedactionAnnouncer(context, pulls, jobs, views, topLevelServers, confirmer, announcer),
+                storageAvailable);
+        redactionPulls.startPulling();
         new ProofPulls(context, gateway, pulls, jobs, index, announcer, receivedProofs, notices, timeouts)
-                .startPulling();
+                .startPulling(redactionPulls::requestPulls);
         announcer.startAnnouncing();
         ReissueReview review = new ReissueReview(context, gateway, views, signer, jobs);
         new EditEraser(context, views, signer, review).startErasing(jobs);

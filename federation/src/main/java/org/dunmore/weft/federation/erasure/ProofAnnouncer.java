@@ -79,6 +79,14 @@ final class ProofAnnouncer {
         return topLevelServers.includesServer(room, serverName);
     }
 
+    /** Returns the other origins of {@code room} that have no joined user. */
+    List<String> listDepartedNames(Room room) {
+        return room.getChains().getOrigins().stream()
+                .map(origin -> origin.getCertificate().name())
+                .filter(name -> !room.getServers().isJoined(name) && !name.equals(context.getServerName()))
+                .toList();
+    }
+
     /** Notifies {@code subscriber} of later proofs for events up to {@code lastHeadPosition}, until this server stops. */
     void addSubscriber(PullTarget subscriber, int lastHeadPosition) {
         getAnnouncer(subscriber.roomId()).getRecipient(subscriber.serverName()).lastHeadPosition = lastHeadPosition;
@@ -134,10 +142,7 @@ final class ProofAnnouncer {
             updatedFrontier = room.getCurrentFrontier();
             RoomServers servers = room.getServers();
             recipients.keySet().removeIf(servers::isJoined);
-            List<String> departedNames = room.getChains().getOrigins().stream()
-                    .map(origin -> origin.getCertificate().name())
-                    .filter(name -> !servers.isJoined(name) && !name.equals(context.getServerName()))
-                    .toList();
+            List<String> departedNames = listDepartedNames(room);
             if (!departedNames.isEmpty() && (isWriter || isTopLevel(room, context.getServerName()))) {
                 departedNames.forEach(this::getRecipient);
             }

@@ -113,6 +113,19 @@ final class ProofPublisher {
                 .map(key -> room.getEvent(Table.getKeyPart(key, 2)));
     }
 
+    /** Returns the positions of up to {@code maxCount} entries, by origin and position, from the stored event at {@code startPosition} on. */
+    List<Integer> listEntries(Room room, int startPosition, int maxCount) {
+        return context
+                .store()
+                .listKeys(
+                        startPosition == 0 ? table.createKey(room.getNumber()) : createKey(room, startPosition),
+                        table.createKey(room.getNumber() + 1),
+                        maxCount)
+                .stream()
+                .map(key -> Table.getKeyPart(key, 2))
+                .toList();
+    }
+
     void reevaluateEntries() {
         queues.values().forEach(queue -> queue.startPassFrom(0));
     }

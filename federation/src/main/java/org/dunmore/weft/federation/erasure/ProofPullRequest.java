@@ -2,9 +2,13 @@ package org.dunmore.weft.federation.erasure;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Origin;
+import org.dunmore.weft.core.graph.Room;
 
 /**
  * The payload of a request for proofs (docs/spec/erasure.md).
@@ -31,6 +35,24 @@ record ProofPullRequest(List<Long> headWords, Cursor cursor, List<Long> userHash
         ByteWriter write(ByteWriter out) {
             return out.writeVarint(position).writeLong(checksum);
         }
+    }
+
+    /** Each origin's latest branch comes first, so that one origin's forks displace no other's head. */
+    static List<Long> listHeadWords(Room room) {
+        List<Origin> origins = room.getChains().getOrigins();
+        return Stream.concat(
+                        origins.stream().map(Origin::getLatestBranch),
+                        origins.stream().flatMap(origin -> origin.getBranches().stream()))
+                .distinct()
+                .limit(MAX_HEAD_COUNT)
+                .map(branch -> branch.getHeadId().getLeadingWord())
+                .toList();
+    }
+
+    /** Returns the position of the event whose ID starts with {@code leadingWord}, or -1. */
+    static int findPosition(Room room, long leadingWord) {
+        int position = room.findPositionByPrefix(leadingWord >>> (Long.SIZE - EventId.PREFIX_BITS));
+        return position >= 0 && room.getEvent(position).getId().getLeadingWord() == leadingWord ? position : -1;
     }
 
     static ProofPullRequest read(ByteReader in) {

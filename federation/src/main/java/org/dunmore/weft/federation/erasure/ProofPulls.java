@@ -8,13 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway;
@@ -56,6 +56,7 @@ final class ProofPulls implements PullTopic {
     private final Alarm idleAlarm;
     private final Map<RoomId, Long> lastAppendMillis = new LinkedHashMap<>();
     private final Map<PullTarget, Integer> pageCounts = new HashMap<>();
+    private Consumer<Room> idleListener = _ -> {};
 
     ProofPulls(
             NodeContext context,
@@ -79,7 +80,9 @@ final class ProofPulls implements PullTopic {
         idleAlarm = new Alarm(context.scheduler(), this::pullIdleRooms);
     }
 
-    void startPulling() {
+    /** {@code idleListener} receives each room that has stopped growing. */
+    void startPulling(Consumer<Room> idleListener) {
+        this.idleListener = idleListener;
         pulls.addTopic(PullSubject.PROOFS, this);
         context.rooms().addAppendListener(room -> {
             lastAppendMillis.put(room.getId(), context.scheduler().getNow());
@@ -201,9 +204,11 @@ final class ProofPulls implements PullTopic {
                 idleAlarm.wakeAfter(IDLE_DELAY_MILLIS);
                 return false;
             }
-            Stream.ofNullable(context.rooms().findRoom(entry.getKey()))
-                    .flatMap(this::selectSources)
-                    .forEach(source -> pulls.requestPull(PullSubject.PROOFS, source));
+            Room room = context.rooms().findRoom(entry.getKey());
+            if (room != null) {
+                selectSources(room).forEach(source -> pulls.requestPull(PullSubject.PROOFS, source));
+                idleListener.accept(room);
+            }
             return true;
         });
     }
@@ -235,19 +240,10 @@ final class ProofPulls implements PullTopic {
         return Stream.concat(sources, timeouts.startPulls(room)).distinct();
     }
 
-    /** Each origin's latest branch comes first, so that one origin's forks displace no other's head. */
     private ProofPullRequest buildRequest(Room room, PullTarget source) {
-        List<Origin> origins = room.getChains().getOrigins();
-        List<Long> headWords = Stream.concat(
-                        origins.stream().map(Origin::getLatestBranch),
-                        origins.stream().flatMap(origin -> origin.getBranches().stream()))
-                .distinct()
-                .limit(ProofPullRequest.MAX_HEAD_COUNT)
-                .map(branch -> branch.getHeadId().getLeadingWord())
-                .toList();
         byte[] cursor = context.store().get(createCursorKey(room, source));
         return new ProofPullRequest(
-                headWords,
+                ProofPullRequest.listHeadWords(room),
                 cursor == null ? ProofPullRequest.Cursor.START : ProofPullRequest.Cursor.read(new ByteReader(cursor)),
                 timeouts.listDecidingUserHashes(room));
     }

@@ -56,6 +56,12 @@ final class ProofRequests {
         this.outbox = outbox;
         this.topLevelServers = topLevelServers;
         this.listener = listener;
+        context.rooms()
+                .addDeletionListener(room -> deliveriesByOrigin.values().stream()
+                        .flatMap(deliveries -> deliveries.values().stream())
+                        .filter(delivery -> delivery.room.equals(room))
+                        .toList()
+                        .forEach(RequestDelivery::cancelDelivery));
     }
 
     /** Asks the origin of {@code target} for a proof, if it has left and this server is joined, or was at the top level at its removal. */

@@ -8,7 +8,6 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
-import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Room;
@@ -37,8 +36,9 @@ final class ProofResponder {
         this.room = room;
         this.requesterName = requesterName;
         this.request = request;
-        headPositions =
-                request.headWords().stream().mapToInt(this::findHeadPosition).toArray();
+        headPositions = request.headWords().stream()
+                .mapToInt(word -> ProofPullRequest.findPosition(room, word))
+                .toArray();
         heldEvents = new EventSet(room);
         IntStream.of(headPositions)
                 .filter(position -> position >= 0)
@@ -125,11 +125,6 @@ final class ProofResponder {
 
     private static long getRedactionLevel(PowerLevels levels) {
         return Math.max(levels.getRedactLevel(), levels.getRequiredLevel(EventTypes.REDACTION, false));
-    }
-
-    private int findHeadPosition(long headWord) {
-        int position = room.findPositionByPrefix(headWord >>> (Long.SIZE - EventId.PREFIX_BITS));
-        return position >= 0 && room.getEvent(position).getId().getLeadingWord() == headWord ? position : -1;
     }
 
     /** The cursor holds a hash in place of the event's ID, which the requester may not learn. */

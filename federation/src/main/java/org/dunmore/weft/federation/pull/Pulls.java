@@ -218,11 +218,11 @@ public final class Pulls {
         @Override
         protected void sendMessage(Connection connection) {
             isOutdated = false;
-            Message message = connection.hasFeature(Pull.FEATURE) ? createMessage(key) : null;
+            Message message = connection.hasFeature(key.subject.getFeature()) ? createMessage(key) : null;
             if (message == null) {
                 deliveries.remove(key);
                 outbox.cancelDelivery(this);
-                if (connection.lacksFeature(Pull.FEATURE)) {
+                if (connection.lacksFeature(key.subject.getFeature())) {
                     getTopic(key.subject).handleEarlierRelease(key.target, key.step);
                 }
             } else {

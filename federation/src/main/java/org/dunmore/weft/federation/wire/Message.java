@@ -454,6 +454,7 @@ public sealed interface Message {
     record Pull(RoomId roomId, PullSubject subject, PullStep step, byte[] payload) implements Answer {
         public static final String FEATURE = "pulls";
         public static final String EXPIRY_FEATURE = "expiry";
+        public static final String REDACTIONS_FEATURE = "redaction-reports";
         public static final int MAX_BYTES = 448 << 10;
 
         @Override
@@ -467,8 +468,17 @@ public sealed interface Message {
         INVITES,
         PROOFS,
         BANS,
-        /** Needs {@link Pull#EXPIRY_FEATURE}. */
-        EXPIRY
+        EXPIRY,
+        REDACTIONS;
+
+        /** Returns the feature without which a peer cannot decode the subject. */
+        public String getFeature() {
+            return switch (this) {
+                case INVITES, PROOFS, BANS -> Pull.FEATURE;
+                case EXPIRY -> Pull.EXPIRY_FEATURE;
+                case REDACTIONS -> Pull.REDACTIONS_FEATURE;
+            };
+        }
     }
 
     enum PullStep {

@@ -338,7 +338,7 @@ final class PromiseChecker {
 
     /**
      * A proof in a pack erases an event before the erasure event arrives, which a removed server may not read. That is no
-     * difference in history only while the proof is queued for an erasure event of this server.
+     * difference in history only while the proof is queued for an erasure event of this server, and no stored report hides the event anyway.
      */
     private static boolean isRedactedByStoredEvent(ServerProcess process, Room room, ShownEvent shown) {
         StoredEvent event = shown.event();
@@ -347,7 +347,10 @@ final class PromiseChecker {
             return redaction != null;
         }
         byte[] key = Table.UNPUBLISHED_PROOFS.createKey(room.getNumber(), event.getOriginIndex(), event.getPosition());
-        return process.disk.get(key) == null;
+        return process.disk.get(key) == null
+                || process.getView(room)
+                        .getReportedRedactions()
+                        .containsWord(event.getId().getLeadingWord());
     }
 
     /** P3: no fault gets a user of an honest server sealed automatically, even if the seal hides nothing or is lifted. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -37,6 +38,29 @@ class DepartedCreatorErasureTest {
                         .toList())
                 .as("servers with the text")
                 .isEqualTo(List.of());
+    }
+
+    @Test
+    void deletionOfARoomCancelsItsRequests() {
+        Fixture fixture = Fixture.createFixture(3);
+        Simulation simulation = fixture.simulation();
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        fixture.awaitEvent(CREATOR, fixture.setMembership(AUTHOR, AUTHOR, "leave"));
+        fixture.splitNetwork(AUTHOR);
+        fixture.redactEvent(CREATOR, targetId);
+        fixture.setMembership(CREATOR, CREATOR, "leave");
+        simulation.runFor(30_000);
+        SimulatedServer requester = fixture.getServer(CREATOR);
+        String originName = fixture.getServer(AUTHOR).getName();
+        assertThat(requester.getProcess().eraser.listRequests(originName)).hasSize(1);
+
+        Room copy = fixture.getRoom(CREATOR);
+        requester.getNode().startDeletingRooms(copy::equals);
+        simulation.runUntil(copy::isDeleted, 600_000, () -> "the creator's server keeps its copy");
+
+        assertThat(requester.getProcess().eraser.listRequests(originName)).isEmpty();
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(120_000);
     }
 
     @Test

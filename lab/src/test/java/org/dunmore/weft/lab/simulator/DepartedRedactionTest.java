@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RedactionReport;
 import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A server without a joined user should hide redacted events during their quarantine. */
+/** A server without a joined user hides redacted events during their quarantine. */
 class DepartedRedactionTest {
     private static final int CREATOR = 0;
     private static final int MODERATOR = 1;
@@ -22,11 +24,10 @@ class DepartedRedactionTest {
     private final Fixture fixture = Fixture.createFixture(simulation, 4);
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void departedServerHidesMoreThanAPageOfRedactedEvents() {
         EventId keptId = fixture.sendMessage(AUTHOR);
         List<EventId> targetIds =
-                Stream.generate(() -> fixture.sendMessage(AUTHOR)).limit(300).toList();
+                Stream.generate(() -> fixture.sendMessage(AUTHOR)).limit(600).toList();
         leaveRoom();
         targetIds.forEach(targetId -> fixture.redactEvent(CREATOR, targetId));
         simulation.runFor(30_000);
@@ -38,9 +39,9 @@ class DepartedRedactionTest {
         assertThat(isShown(keptId)).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void eventIsShownAgainAfterItsRedactionIsCanceled() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eventIsShownAgainAfterItsRedactionIsCanceled(boolean restarts) {
         setLevels(CREATOR, 50);
         EventId targetId = fixture.sendMessage(AUTHOR);
         leaveRoom();
@@ -52,9 +53,110 @@ class DepartedRedactionTest {
 
         fixture.getNetwork().healNetwork();
         simulation.runFor(60_000);
-        fixture.restartServer(DEPARTED, _ -> {});
-        simulation.runFor(60_000);
+        if (restarts) {
+            fixture.restartServer(DEPARTED, _ -> {});
+        }
         assertThat(isShown(targetId)).isTrue();
+    }
+
+    @Test
+    void departedServerWritesOneEventForARedaction() {
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        leaveRoom();
+        int length = fixture.getRoom(DEPARTED).getLength();
+
+        fixture.redactEvent(CREATOR, fixture.sendMessage(CREATOR));
+        fixture.redactEvent(CREATOR, targetId);
+        simulation.runFor(30_000);
+        fixture.restartServer(DEPARTED, _ -> {});
+        fixture.restartServer(CREATOR, _ -> {});
+        simulation.runFor(600_000);
+
+        assertThat(isShown(targetId)).isFalse();
+        assertThat(fixture.getRoom(DEPARTED).getLength()).isEqualTo(length + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bannedServerHidesTheEventAfterADataLossAndRejoins(boolean wipesDisk) {
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        fixture.awaitConvergence(CREATOR, MODERATOR, AUTHOR, DEPARTED);
+        fixture.setMembership(CREATOR, DEPARTED, "ban");
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(DEPARTED).takeSnapshot();
+        fixture.redactEvent(CREATOR, targetId);
+        simulation.runFor(30_000);
+
+        fixture.restartServer(
+                DEPARTED, wipesDisk ? SimulatedServer::wipeDisk : server -> server.restoreBackup(snapshot));
+        simulation.runFor(120_000);
+        assertThat(isShown(targetId)).isFalse();
+
+        fixture.setMembership(CREATOR, DEPARTED, "leave");
+        simulation.runFor(5000);
+        simulation.awaitResult(fixture.getUser(DEPARTED).joinRoom(fixture.roomId()));
+        fixture.awaitConvergence(CREATOR, MODERATOR, AUTHOR, DEPARTED);
+        assertThat(isShown(targetId)).isFalse();
+    }
+
+    @Test
+    void bundlesCarryTheReport() {
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        leaveRoom();
+        fixture.splitNetwork(DEPARTED);
+        fixture.redactEvent(CREATOR, targetId);
+
+        BundleTransport.importBundle(fixture, CREATOR, BundleTransport.exportBundle(fixture, DEPARTED, CREATOR, false));
+        BundleTransport.importBundle(
+                fixture, DEPARTED, BundleTransport.exportBundle(fixture, CREATOR, DEPARTED, false));
+
+        assertThat(isShown(targetId)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"no moderator", "other key", "other citations"})
+    void invalidReportHidesNothing(String fault) {
+        EventId keyEventId = fixture.sendMessage(fault.equals("no moderator") ? MODERATOR : CREATOR);
+        leaveRoom();
+
+        writeReport(fault.equals("no moderator") ? MODERATOR : CREATOR, fault, keyEventId);
+
+        assertThat(List.of(CREATOR, DEPARTED)).allMatch(index -> isShown(index, keyEventId));
+    }
+
+    @Test
+    void reportEndsAtAnyEventThatItsWriterLacks() {
+        EventId targetId = fixture.sendMessage(CREATOR);
+        leaveRoom();
+        writeReport(CREATOR, "", targetId);
+        assertThat(List.of(AUTHOR, DEPARTED)).as("equal events").noneMatch(index -> isShown(index, targetId));
+
+        fixture.sendMessage(AUTHOR);
+        assertThat(isShown(AUTHOR, targetId)).isTrue();
+
+        writeReport(CREATOR, "", targetId);
+        fixture.restartServer(AUTHOR, _ -> {});
+        assertThat(isShown(AUTHOR, targetId)).isTrue();
+    }
+
+    /** Makes the departed server report the message {@code targetId} of the user of {@code signerIndex}, which has no redaction. */
+    private void writeReport(int signerIndex, String fault, EventId targetId) {
+        Room room = fixture.getRoom(DEPARTED);
+        byte[] citationHash = RedactionReport.hashCitations(
+                room.getId(), fault.equals("other citations") ? Stream.of(targetId) : room.getTipIds().stream());
+        RedactionReport report = new RedactionReport(
+                fixture.getUser(signerIndex).id(),
+                targetId,
+                RedactionReport.Statement.signStatement(
+                        fixture.getServer(fault.equals("other key") ? DEPARTED : signerIndex)
+                                .getIdentity(),
+                        citationHash,
+                        List.of(targetId.getLeadingWord()),
+                        List.of()));
+        SimulatedServer server = fixture.getServer(DEPARTED);
+        server.getProcess().runTask(() -> server.getNode().getRooms().authorErasure(room, report.createBody()));
+        simulation.runFor(30_000);
+        assertThat(room.getTipIds()).allMatch(id -> fixture.hasEvent(CREATOR, id) && fixture.hasEvent(AUTHOR, id));
     }
 
     private void setLevels(int senderIndex, int moderatorLevel) {
@@ -72,7 +174,11 @@ class DepartedRedactionTest {
     }
 
     private boolean isShown(EventId eventId) {
-        Room room = fixture.getRoom(DEPARTED);
-        return fixture.getServer(DEPARTED).getProcess().getView(room).isShownInFull(room.findPosition(eventId));
+        return isShown(DEPARTED, eventId);
+    }
+
+    private boolean isShown(int serverIndex, EventId eventId) {
+        Room room = fixture.getRoom(serverIndex);
+        return fixture.getServer(serverIndex).getProcess().getView(room).isShownInFull(room.findPosition(eventId));
     }
 }
