@@ -58,6 +58,22 @@ test("a refused message stays refused after a reload, and can be edited", async 
   assert.deepEqual(await readTexts(page), ["accepted"]);
 });
 
+test("an upgrade sends no message that the room had refused before it", async () => {
+  const [owner, user] = await pages.registerUsers(0, 0);
+  const roomId = await owner.createRoom("Earlier refusal", user);
+  const setLevels = (levels) => owner.callApi("PUT", `/rooms/${roomId}/state/m.room.power_levels`, levels);
+  await setLevels({ events_default: 50 });
+  const page = await pages.openRoom(user, "Earlier refusal");
+  await sendText(page, "refused");
+  await findMessage(page, "refused").getByText("You do not have permission").waitFor();
+  await setLevels({});
+  const upgrade = await owner.callApi("POST", `/rooms/${roomId}/upgrade`, { new_version: "org.dunmore.weft.3" });
+  await page.locator(".predecessor").waitFor();
+  await sendText(page, "accepted");
+  await findMessage(page, "accepted").getByText("Saved").waitFor();
+  assert.deepEqual(await owner.readBodies(upgrade.replacement_room), ["accepted"]);
+});
+
 test("queued messages survive a closed page, can be canceled, and are sent once by two tabs, in order", async () => {
   const [user] = await pages.registerUsers(0);
   const roomId = await user.createRoom("Queue");

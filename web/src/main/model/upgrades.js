@@ -1,5 +1,5 @@
 /** @import { Room } from "./room.js" */
-import { callApi, encodePath } from "./api.js";
+import { callApi, encodePath, requireApiError } from "./api.js";
 import { convertForSuccessor } from "./draft-relation.js";
 import { toText } from "./events.js";
 
@@ -109,4 +109,17 @@ export function upgradeRoom(room, version) {
     new_version: version,
     additional_creators: [create?.sender, ...(create?.content.additional_creators ?? [])],
   });
+}
+
+/**
+ * Like `getSuccessorId`, but asks the server, which the sync may lag.
+ * @param {string} roomId
+ */
+export async function fetchSuccessorId(roomId) {
+  try {
+    return toText((await callApi("GET", encodePath`/rooms/${roomId}/state/${TOMBSTONE_TYPE}/`)).replacement_room);
+  } catch (error) {
+    if (requireApiError(error).isTemporary()) throw error;
+    return "";
+  }
 }
