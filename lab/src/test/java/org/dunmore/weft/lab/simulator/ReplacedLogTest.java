@@ -49,7 +49,7 @@ class ReplacedLogTest {
                 () -> server.getNode().getRecovery().findLossId() == null, 60_000, () -> "the recovery continues");
         assertThat(countChunks()).isLessThan(CHUNK_COUNT);
 
-        owner.restartServer(SimulatedServer::replaceKey);
+        replaceKeyAfterSync();
 
         assertOldLogReturnsAllChunks();
     }
@@ -58,10 +58,7 @@ class ReplacedLogTest {
     void newKeyAfterTheReturnOfUploadsNeedsNoRecoveryKeyAfterAWipe() {
         owner.restartServer(SimulatedServer::wipeDisk);
         simulation.runFor(300_000);
-        // A simulated disk keeps the returned records across a kill only after a sync.
-        server.getProcess().runTask(() -> server.getProcess().runAfterSync(() -> {}));
-        simulation.runFor(1000);
-        owner.restartServer(SimulatedServer::replaceKey);
+        replaceKeyAfterSync();
         simulation.runFor(300_000);
 
         owner.restartServer(SimulatedServer::wipeDisk);
@@ -69,6 +66,13 @@ class ReplacedLogTest {
 
         assertThat(owner.getLog().getStatus().lockedGenerations()).isEmpty();
         assertThat(countChunks()).isEqualTo(CHUNK_COUNT);
+    }
+
+    private void replaceKeyAfterSync() {
+        // A simulated disk keeps the progress of the recovery across a kill only after a sync.
+        server.getProcess().runTask(() -> server.getProcess().runAfterSync(() -> {}));
+        simulation.runFor(1000);
+        owner.restartServer(SimulatedServer::replaceKey);
     }
 
     private void assertOldLogReturnsAllChunks() {
