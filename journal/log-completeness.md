@@ -61,5 +61,7 @@ Sends, pushes, bridges, known logins and the operator's accounts work.
 ## What remains
 
 Between the two stages, a row that only an unknown replica holds reads as absent. Its alias gets 404, and a message for all devices misses its device.
+The owner receives the same messages whether a silent server holds such a row or nothing, so each kind of request can be either right in the first case or prompt in the second.
+A build with only the second stage failed `LogCompletenessTest.deadServerThatIsNoReplicaDelaysNothing` and two other tests of that promise. The argument does not decide which requests wait, and it assumes that a split may choose new replicas.
 
 An empty disk cannot tell a wipe from a first start after `weft init` of 0.4.0, which wrote no file `first-start`. A seed that never knew the server proves nothing, because the server may have reached only others. So that start counts as a loss.

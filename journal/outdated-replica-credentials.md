@@ -24,6 +24,9 @@ The owner's empty disk and south's disk are the same in both runs, and so is eve
 | Let credentials expire unless the owner renews them at the replica | A server that was down for longer than that period locks out its users, and a reset within it is still missed |
 | Admit sends, and refuse reads | Nothing is delivered on that side, and the lost phone still writes as its user |
 
+The first option was also built, as a 503 for every login while the named replicas are awaited. It made `outdatedReplicaRevivesNoLoginAfterAWipe` pass, and failed the send of a valid login in `outdatedReplicaRevivesNoPasswordAfterAWipe`.
+The argument reaches only logins that the reachable copies show as valid. It does not say that the window cannot be narrower: more replicas of revocations would narrow it, and were not tried.
+
 ## Decision
 
 The argument covers logins, which must send. It does not cover passwords: a new login is no send, and the operator of a cut-off server can set a password.

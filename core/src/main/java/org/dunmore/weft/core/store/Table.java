@@ -201,8 +201,10 @@ public enum Table {
     DELETED_MEMBERSHIPS(0xDD, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     UNNOTIFIED_ERASURES(0xDE, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
 
-    // Read receipts between servers: 0xF4-0xF7, 0xFE
-    SIGNED_RECEIPTS(0xF4, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
+    // Read receipts between servers: 0x07, 0xF4-0xF7, 0xFE
+    SIGNED_RECEIPTS(0xF4, Kind.SALVAGED, Restore.SALVAGE, RoomDeletion.PREFIX),
+    /** The {@link #SIGNED_RECEIPTS} of a replaced store, by room ID. */
+    SALVAGED_SIGNED_RECEIPTS(0x07, Kind.PRIMARY, Restore.ADD, RoomDeletion.LISTENER),
     UNAPPLIED_RECEIPTS(0xF5, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     READER_COUNTS(0xF6, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     OWN_RECEIPTS(0xF7, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.LISTENER),

@@ -12,6 +12,7 @@ import java.util.stream.Gatherers;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Replicator;
@@ -51,7 +52,11 @@ public final class ReceiptExchange implements ReceiptGate {
     private final PeerManager peers;
     private final Replicator replicator;
     private final ReceiptStore store;
-    private final OwnReceipts ownReceipts;
+
+    /** Local users' receipts in the server log. Peers return no receipt that a replaced key has signed. */
+    private final ReceiptCopies ownReceipts;
+
+    private final ReceiptCopies salvagedReceipts;
     private final ReceiptSender sender;
     private final Alarm sweepAlarm;
 
@@ -67,7 +72,8 @@ public final class ReceiptExchange implements ReceiptGate {
         scheduler = context.scheduler();
         store = new ReceiptStore(context, peers.getDirectory());
         sender = new ReceiptSender(context, this::mayExchange);
-        ownReceipts = new OwnReceipts(context, this::restoreReceipt);
+        ownReceipts = new ReceiptCopies(context, Table.OWN_RECEIPTS, this::restoreReceipt);
+        salvagedReceipts = new ReceiptCopies(context, Table.SALVAGED_SIGNED_RECEIPTS, this::importSalvagedReceipt);
         sweepAlarm = new Alarm(scheduler, this::sweepRooms);
         context.rooms().addDeletionListener(room -> rooms.remove(room.getId()));
         context.rooms().getRooms().stream().filter(store::hasReceipts).forEach(this::getChannels);
@@ -87,6 +93,16 @@ public final class ReceiptExchange implements ReceiptGate {
             getChannels(room).forwardReceipt(receipt.subject());
             listener.accept(room, receipt.subject());
         }
+    }
+
+    /** The replaced store has checked its signature. That store may be older than the backup. */
+    private void importSalvagedReceipt(Room room, ReadReceipt receipt) {
+        ReadReceipt stored = store.findReceipt(room, receipt.subject());
+        if (!receipt.getServerName().equals(context.getServerName())
+                && (stored == null || stored.generation() <= receipt.generation())) {
+            importReceipt(room, receipt);
+        }
+        salvagedReceipts.deleteCopy(room, receipt);
     }
 
     @Override

@@ -19,6 +19,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.LogSalvage;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.receipt.ReceiptCopies;
 import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -59,6 +60,7 @@ record StoreSalvage(KeyValueStore source, KeyValueStore target, ServerIdentity i
         });
         return SalvagedEvents.salvageEvents(source, target, identity, wallMillis, (roomId, log) -> {
             addEventIdsToReceipts(roomId, log);
+            ReceiptCopies.salvageReceipts(source, log.getRoomNumber(), roomId, target);
             salvageTransactions(roomId, log, devicesByRoomNumber.getOrDefault(log.getRoomNumber(), Set.of()));
         });
     }

@@ -59,6 +59,7 @@ class DataLossParityTest extends FederationFixture {
             Table.SALVAGED_EXPIRIES,
             Table.SALVAGED_EVENTS,
             Table.SALVAGED_RECEIPTS,
+            Table.SALVAGED_SIGNED_RECEIPTS,
             Table.DAMAGE_REPORTS,
             Table.WITHHELD_ROWS,
             Table.REISSUED_EVENTS,

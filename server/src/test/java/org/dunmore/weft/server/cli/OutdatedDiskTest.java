@@ -226,6 +226,27 @@ class OutdatedDiskTest extends FederationFixture {
     }
 
     @Test
+    void restoreInASplitKeepsTheReceiptsOfAnotherServer() throws Exception {
+        runOn("north", "backup", directory.resolve("backup"));
+        String eventId = bob.sendRequest(
+                        "PUT", "/rooms/" + roomId + "/send/m.room.message/read", Map.of("body", "read"))
+                .path("event_id")
+                .asString();
+        bob.post("/rooms/" + roomId + "/receipt/m.read/" + eventId, Map.of());
+        waitUntil(() -> hasReceiptOfBob(eventId));
+        federation.stopServer("south");
+
+        restoreNorth();
+
+        waitUntil(() -> hasReceiptOfBob(eventId));
+    }
+
+    private boolean hasReceiptOfBob(String eventId) {
+        return alice.get("/sync").findValues(eventId).stream()
+                .anyMatch(receipts -> receipts.path("m.read").has("@bob:south"));
+    }
+
+    @Test
     void wipeRepeatsNoServerNotice() throws Exception {
         String firstId = cancelTopicOfAlice();
         waitUntil(() -> listNoticeRoomIds().contains(firstId));

@@ -9,15 +9,18 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.ReadReceipt;
 
-/** The copies of local users' shared receipts in the server log. Peers return no receipt that a replaced key has signed. */
-final class OwnReceipts {
+/** A table of signed receipts that outlasts a data loss. Its keys have a room ID and a subject. */
+public final class ReceiptCopies {
+    private final Table table;
     private final NodeContext context;
     private final BiConsumer<Room, ReadReceipt> restorer;
     private final Alarm alarm;
@@ -27,12 +30,13 @@ final class OwnReceipts {
     private final Set<RoomId> absentRoomIds = new HashSet<>();
 
     /** {@code restorer} gets each copy once its room is held: after a start, and after a replica has returned it. */
-    OwnReceipts(NodeContext context, BiConsumer<Room, ReadReceipt> restorer) {
+    ReceiptCopies(NodeContext context, Table table, BiConsumer<Room, ReadReceipt> restorer) {
         this.context = context;
+        this.table = table;
         this.restorer = restorer;
         alarm = new Alarm(context.scheduler(), this::restoreNextRoom);
-        context.store().streamKeys(Table.OWN_RECEIPTS.createKey()).forEach(this::queueRoom);
-        context.store().addListener(Table.OWN_RECEIPTS, this::queueRoom);
+        context.store().streamKeys(table.createKey()).forEach(this::queueRoom);
+        context.store().addListener(table, this::queueRoom);
         context.rooms().addAppendListener(room -> {
             if (!absentRoomIds.isEmpty() && absentRoomIds.remove(room.getId())) {
                 queuedRoomIds.add(room.getId());
@@ -41,15 +45,34 @@ final class OwnReceipts {
         });
         context.rooms()
                 .addDeletionListener(room -> context.store()
-                        .listKeys(startKey(room.getId()).toByteArray())
+                        .listKeys(startKey(table, room.getId()).toByteArray())
                         .forEach(context.store()::delete));
     }
 
     void storeCopy(Room room, ReadReceipt receipt) {
         ByteWriter value = new ByteWriter();
         receipt.write(value);
-        byte[] key = startKey(room.getId()).writeString(receipt.subject()).toByteArray();
+        byte[] key = createKey(table, room.getId(), receipt);
         context.store().runDeferrableWrites(() -> context.store().put(key, value.toByteArray()));
+    }
+
+    void deleteCopy(Room room, ReadReceipt receipt) {
+        context.store().delete(createKey(table, room.getId(), receipt));
+    }
+
+    /** Copies the signed receipts of one room of a replaced store, which the next start imports. */
+    public static void salvageReceipts(KeyValueStore source, int roomNumber, RoomId roomId, KeyValueStore target) {
+        source.scanPrefix(Table.SIGNED_RECEIPTS.createKey(roomNumber), (_, value) -> {
+            try {
+                target.put(
+                        createKey(Table.SALVAGED_SIGNED_RECEIPTS, roomId, ReadReceipt.read(new ByteReader(value))),
+                        value);
+            } catch (MalformedDataException _) {
+                // The other servers deliver a damaged receipt again.
+            }
+            return true;
+        });
+        target.commitWritesIfLarge();
     }
 
     private void queueRoom(byte[] key) {
@@ -66,7 +89,7 @@ final class OwnReceipts {
             List<ReadReceipt> receipts = new ArrayList<>();
             context.store()
                     .scanPrefix(
-                            startKey(roomId).toByteArray(),
+                            startKey(table, roomId).toByteArray(),
                             (_, value) -> receipts.add(ReadReceipt.read(new ByteReader(value))));
             receipts.forEach(receipt -> restorer.accept(room, receipt));
         }
@@ -75,8 +98,12 @@ final class OwnReceipts {
         }
     }
 
-    private static ByteWriter startKey(RoomId roomId) {
-        ByteWriter key = Table.OWN_RECEIPTS.startKey();
+    private static byte[] createKey(Table table, RoomId roomId, ReadReceipt receipt) {
+        return startKey(table, roomId).writeString(receipt.subject()).toByteArray();
+    }
+
+    private static ByteWriter startKey(Table table, RoomId roomId) {
+        ByteWriter key = table.startKey();
         roomId.write(key);
         return key;
     }
