@@ -123,13 +123,7 @@ class UpgradeRevocationTest extends UpgradeFixture {
 
     @Test
     void changeReturnsIfAThirdSideCancelsTheRevocation() {
-        setLevel(creator, roomId, member, 50);
-        setLevel(creator, roomId, moderator, 75);
-        federation.isolateServers();
-        admin.changeMembership(roomId, "ban", moderator.id).assertOk();
-        moderator.changeMembership(roomId, "ban", member.id).assertOk();
-        String newId = upgradeRoom(creator, roomId);
-        awaitMembership(newId, member, "join");
+        String newId = upgradeDuringConcurrentBans();
         putState(member, newId, TOPIC, "{'topic':'changed'}");
         federation.splitOff(north);
         awaitValue(newId, TOPIC, "/topic", "original");
@@ -340,13 +334,7 @@ class UpgradeRevocationTest extends UpgradeFixture {
 
     @Test
     void redactionIsCanceledUntilAThirdSideCancelsTheRevocation() {
-        setLevel(creator, roomId, member, 50);
-        setLevel(creator, roomId, moderator, 75);
-        federation.isolateServers();
-        admin.changeMembership(roomId, "ban", moderator.id).assertOk();
-        moderator.changeMembership(roomId, "ban", member.id).assertOk();
-        String newId = upgradeRoom(creator, roomId);
-        awaitMembership(newId, member, "join");
+        String newId = upgradeDuringConcurrentBans();
         String eventId = creator.sendText(newId, "contested").getString("event_id");
         redactEvent(member, newId, eventId);
         federation.splitOff(north);
@@ -356,6 +344,18 @@ class UpgradeRevocationTest extends UpgradeFixture {
 
         federation.awaitAssertions(
                 () -> assertThat(RoomUpgradeTest.listBodies(creator, newId)).doesNotContain("contested"));
+    }
+
+    /** Isolates the servers. The second one bans the member, and the third one bans the sender of that ban. */
+    private String upgradeDuringConcurrentBans() {
+        setLevel(creator, roomId, member, 50);
+        setLevel(creator, roomId, moderator, 75);
+        federation.isolateServers();
+        admin.changeMembership(roomId, "ban", moderator.id).assertOk();
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, member, "join");
+        return newId;
     }
 
     private static void redactEvent(User sender, String redactedRoomId, String eventId) {

@@ -36,20 +36,20 @@ class UpgradeVerdictTest extends UpgradeFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void laterLeaveOfItsSenderCancelsNoUnban(boolean upgradesAgain) {
+    void laterDemotionOfItsSenderCancelsNoReopening(boolean upgradesAgain) {
+        putState(creator, roomId, JOIN_RULES, "{'join_rule':'public'}");
         federation.splitOff(east, north);
-        admin.changeMembership(roomId, "ban", guest.id).assertOk();
+        putState(admin, roomId, JOIN_RULES, "{'join_rule':'invite'}");
         federation.exchangeEvents();
-        moderator.changeMembership(roomId, "unban", guest.id).assertOk();
+        putState(moderator, roomId, JOIN_RULES, "{'join_rule':'public'}");
         String newId = upgradeRoom(creator, roomId);
         federation.healSplit();
         federation.awaitQuiescence();
         String lastId = upgradesAgain ? upgradeAndMove(newId) : newId;
-        moderator.post("/rooms/" + lastId + "/leave", "{}").assertOk();
+        setLevel(creator, lastId, moderator, 0);
         federation.awaitQuiescence();
 
-        assertThat(readValue(lastId, "m.room.member/" + guest.id, "/membership"))
-                .isNotEqualTo("ban");
+        assertThat(readValue(lastId, JOIN_RULES, "/join_rule")).isEqualTo("public");
     }
 
     @Test
