@@ -616,6 +616,9 @@ public final class Node implements Protocol, RoomGateway {
         @Override
         public void onHello(Connection connection) {
             mailbox.handleHello(connection);
+            if (archives != null) {
+                archives.handleHello(connection);
+            }
             reports.handlePeerChanged();
         }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.ChunkReference;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
@@ -15,7 +16,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Outcome;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Result;
 
-/** Runs an {@link ArchiveComparison} for each archive, and repeats it early if a read or an hourly sample misses a chunk. */
+/** Runs an {@link ArchiveComparison} for each archive, and repeats it early if a read or a sample misses a chunk. */
 final class ArchiveAuditor {
     private static final long SAMPLE_INTERVAL_MILLIS = 3_600_000;
 
@@ -56,28 +57,45 @@ final class ArchiveAuditor {
                 .toList();
     }
 
-    /** A wiped archive lacks any chunk, and a restored one the latest. */
+    /** Asks {@code archive} whether it holds the samples, which costs 32 bytes each. */
+    void checkSamples(ArchiveChannel archive) {
+        List<ChunkReference> samples = selectSamples();
+        if (!samples.isEmpty()) {
+            var _ = archive.checkChunks(samples).thenAccept(flags -> {
+                for (int index = 0; index < Math.min(flags.length, samples.size()); index++) {
+                    if (flags[index] == 0) {
+                        requireNonNull(comparisons.get(archive)).handleMiss(samples.get(index));
+                    }
+                }
+            });
+        }
+    }
+
     private void fetchSamples() {
         sampleAlarm.wakeAfter(SAMPLE_INTERVAL_MILLIS);
+        for (ChunkReference reference : selectSamples()) {
+            for (ArchiveChannel archive : comparisons.keySet()) {
+                var _ = fetchChunk(archive, reference, false);
+            }
+        }
+    }
+
+    /** A wiped archive lacks any chunk, and a restored one the latest. */
+    private List<ChunkReference> selectSamples() {
         List<Room> rooms = context.rooms().getRooms().stream()
                 .filter(room -> room.getEvictedHistory().findEndPosition() > 0)
                 .toList();
         if (rooms.isEmpty()) {
-            return;
+            return List.of();
         }
         Room room = rooms.get(context.scheduler().drawRandom(rooms.size()));
         int endPosition = room.getEvictedHistory().findEndPosition();
-        for (int position : new int[] {endPosition, context.scheduler().drawRandom(endPosition + 1)}) {
-            ChunkReference reference = context.store()
-                    .findLast(
-                            Table.EVICTED_CHUNKS.createKey(room.getNumber()),
-                            Table.EVICTED_CHUNKS.createKey(room.getNumber(), position),
-                            ChunkReference::decodeRow);
-            for (ArchiveChannel archive : comparisons.keySet()) {
-                if (reference != null) {
-                    var _ = fetchChunk(archive, reference, false);
-                }
-            }
-        }
+        return Stream.of(endPosition, context.scheduler().drawRandom(endPosition + 1))
+                .flatMap(position -> Stream.ofNullable(context.store()
+                        .findLast(
+                                Table.EVICTED_CHUNKS.createKey(room.getNumber()),
+                                Table.EVICTED_CHUNKS.createKey(room.getNumber(), position),
+                                ChunkReference::decodeRow)))
+                .toList();
     }
 }

@@ -131,6 +131,12 @@ final class ArchiveChannel {
                 .thenApply(Result::outcome);
     }
 
+    /** Completes with a flag for each chunk, which is 0 if the server lacks it. A failure yields no flags. */
+    CompletableFuture<byte[]> checkChunks(List<ChunkReference> references) {
+        List<byte[]> names = references.stream().map(ChunkReference::computeName).toList();
+        return sendRequest(new ArchiveMessage.CheckChunks(names), false).thenApply(Result::payload);
+    }
+
     /** Fetches and verifies a ciphertext. A wrong one is {@link Outcome#MISSING}. */
     CompletableFuture<Result> fetchChunk(ChunkReference reference, boolean isUrgent) {
         return sendRequest(new ArchiveMessage.FetchChunk(reference.computeName()), isUrgent)

@@ -140,12 +140,7 @@ final class ArchiveComparison {
             stepAlarm.wakeAfter(1);
         } else {
             page.removeIf(reference -> context.rooms().findRoom(reference.roomNumber()) == null);
-            var _ = archive.sendRequest(
-                            new ArchiveMessage.CheckChunks(page.stream()
-                                    .map(ChunkReference::computeName)
-                                    .toList()),
-                            false)
-                    .thenAccept(result -> handleFlags(page, result.payload()));
+            var _ = archive.checkChunks(page).thenAccept(flags -> handleFlags(page, flags));
         }
     }
 

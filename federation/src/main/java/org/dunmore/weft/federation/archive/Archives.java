@@ -163,6 +163,13 @@ public final class Archives {
         return new HostedChunks(context.store()).getBytesByOwner();
     }
 
+    /** An archive that has lost its disk has also restarted, so each new connection is a reason to check it. */
+    public void handleHello(Connection connection) {
+        archives.stream()
+                .filter(archive -> archive.getServerName().equals(connection.getPeer().getName()))
+                .forEach(auditor::checkSamples);
+    }
+
     /** Returns the cost. */
     public long handleMessage(Connection connection, Message.Archive message) {
         if (!(message.body() instanceof ArchiveMessage.Result result)) {

@@ -136,6 +136,19 @@ class ArchiveLossTest extends EvictionFixture {
                 .isEmpty();
     }
 
+    @Test
+    void wipedArchiveIsFilledWhenItConnects() {
+        startWithArchives(2);
+        sendHistory(0);
+        evictHistory(0);
+        long hostedBytes = getHostedBytes(ARCHIVE_INDEX);
+
+        fixture.restartServer(ARCHIVE_INDEX, SimulatedServer::wipeDisk);
+        simulation.runFor(120_000);
+
+        assertThat(getHostedBytes(ARCHIVE_INDEX)).isPositive().isEqualTo(hostedBytes);
+    }
+
     private void startWithArchives(int archiveCount) {
         startFederation(
                 IntStream.range(ARCHIVE_INDEX, ARCHIVE_INDEX + archiveCount).toArray());
