@@ -10,9 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -46,6 +48,9 @@ final class MediaStore implements MediaFiles {
 
     /** By the response that reads it. Belongs to the worker's thread. */
     private final Map<Object, MediaDownload> downloads = new HashMap<>();
+
+    /** The absent uploads that the server log is returning after a loss. Belongs to the worker's thread. */
+    private final Set<MediaId> returningIds = new HashSet<>();
 
     MediaStore(
             MediaDirectory directory,
@@ -184,6 +189,7 @@ final class MediaStore implements MediaFiles {
     public CompletableFuture<?> deleteFile(MediaId id) {
         ledger.removeEntry(id);
         return worker.submitAction(() -> {
+            returningIds.remove(id);
             for (MediaDownload download : downloads.values()) {
                 if (download.id.equals(id)) {
                     download.close();
@@ -240,6 +246,15 @@ final class MediaStore implements MediaFiles {
                     Files.delete(upload);
                 }
                 DurableFiles.syncPath(directory.getUploads());
+            }
+        });
+    }
+
+    /** Records that the server log has returned a row of the upload, so that its absence is no damage of this disk. */
+    void markReturning(MediaId id) {
+        var _ = worker.submitAction(() -> {
+            if (Files.notExists(directory.getUploads().resolve(id.text()))) {
+                returningIds.add(id);
             }
         });
     }
@@ -349,11 +364,13 @@ final class MediaStore implements MediaFiles {
             if (isUpload) {
                 DataDirectories.createPrivateDirectory(directory.getUploads());
                 file.completeFile(manifest, null, directory.getUploads().resolve(id.text()));
-                Files.deleteIfExists(directory.getDamaged().resolve(id.text()));
-                reportUpload(
-                        id,
-                        DamageReport.Outcome.REPAIRED,
-                        "was damaged or missing, and was fetched from another server");
+                boolean wasDamaged = Files.deleteIfExists(directory.getDamaged().resolve(id.text()));
+                if (!returningIds.remove(id) || wasDamaged) {
+                    reportUpload(
+                            id,
+                            DamageReport.Outcome.REPAIRED,
+                            "was damaged or missing, and was fetched from another server");
+                }
             } else {
                 file.completeFile(manifest, null, cache.accessEntry(id.text()));
                 cache.recordEntry(id.text(), manifest.length());

@@ -133,9 +133,12 @@ final class UploadArchiver {
         UploadArchive.Header header = archive.findHeader(id);
         if (header == null) {
             archive.deleteChunks(id);
-        } else if (files.findUploader(id) == null) {
-            ledger.addEntry(header.entry());
-            service.verifyCitations(id);
+        } else {
+            files.markReturning(id);
+            if (files.findUploader(id) == null) {
+                ledger.addEntry(header.entry());
+                service.verifyCitations(id);
+            }
         }
         reviewUpload(id);
     }
