@@ -5,4 +5,4 @@
 - **Cause.** Each start began with a whole mirror, and copied its new tables. The reduction a second later deleted those copies, and older files get parity only above 72 MiB free.
 - **Fix.** A mirror that has no copy of any table starts reduced.
 - **Test.** `FullDiskRestartTest`.
-- **Cost.** None. If the disk fills to under 72 MiB while a server with a whole mirror is stopped, the tables of its next start still wait for space, as older files do.
+- **Cost.** None.

@@ -90,6 +90,7 @@ final class RestoreCommand extends DataCommand {
             restored.applyWrites(store -> MediaDirectory.removeUploadEntries(erasedUploadIds, store, config.media()));
             erasedUploadIds.forEach(uploadIds::remove);
             uploadIds.addAll(MediaDirectory.listEntryIds(new OverlayStore(restored), config.media()));
+            restored.flushWriteAheadLog();
             return eventNote + notes + DiskRepair.describeWithheldRows(new OverlayStore(restored));
         }
     }

@@ -48,6 +48,9 @@ import org.slf4j.LoggerFactory;
 public final class Database implements AutoCloseable {
     public static final String CHECKPOINT_PREFIX = "checkpoint-";
 
+    /** A reduced mirror becomes complete again once that would leave this much free space. */
+    public static final long MIRROR_RESUME_BYTES = 2 * Scrubber.MIN_FREE_BYTES;
+
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
     private static final int FORMAT_VERSION = 8;
@@ -250,6 +253,19 @@ public final class Database implements AutoCloseable {
     /** Stores that data is missing. The server reports that until it has compared its rooms with other servers. */
     public void recordDataLoss(DataLoss.Cause cause) {
         applyWrites(new DataLoss(cause, System.currentTimeMillis())::writeTo);
+    }
+
+    /** Moves the write-ahead log into tables, which the next opening would need the space for. A mirror yields that space. */
+    public void flushWriteAheadLog() {
+        try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            if (getFreeBytes() < MIRROR_RESUME_BYTES + measureFileBytes()) {
+                mirror.setReduced(true);
+            }
+            rocks.flush(flush);
+            deleteObsoleteFiles(0);
+        } catch (IOException | RocksDBException e) {
+            throw new StorageException("cannot write to " + directory, e);
+        }
     }
 
     /** Returns a new swap file, which is closed with this database. */

@@ -35,6 +35,9 @@ final class Mirror implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
     private static final String SUFFIX = ".copy";
 
+    /** The parity of older files leaves this much above the reserve, so that the server does not refuse messages at once. */
+    private static final long PARITY_MARGIN_BYTES = 8 << 20;
+
     private final Path directory;
     private final Path mirrorDirectory;
     private final Consumer<DamageReport> reporter;
@@ -44,6 +47,9 @@ final class Mirror implements AutoCloseable {
 
     /** The older files without a complete copy, or without parity while the mirror is reduced. A flush must not wait for these. */
     private final Set<String> backlogNames = ConcurrentHashMap.newKeySet();
+
+    /** The files whose copies a reduction has deleted in this run. Their parity takes a small part of that space. */
+    private final Set<String> formerlyCopiedNames = ConcurrentHashMap.newKeySet();
 
     /** The files that the start found missing. They may have been obsolete. */
     private final List<String> recreatedNames = new ArrayList<>();
@@ -215,18 +221,23 @@ final class Mirror implements AutoCloseable {
         }
     }
 
-    /**
-     * Copies one file of the backlog, and returns false if there is none. Its content is not verified. A reduced mirror takes
-     * a file only if its parity fits in {@code spareBytes}.
-     */
-    boolean copyBacklogFile(long spareBytes) {
+    /** Copies one file of the backlog, and returns false if there is none or its parity does not fit. Its content is not verified. */
+    boolean copyBacklogFile(long freeBytes) {
         Optional<String> name = backlogNames.stream()
-                .filter(candidate ->
-                        !reduced || ParityFile.estimateBytes(parityFiles.countUncoveredBytes(candidate)) <= spareBytes)
+                .filter(candidate -> !reduced || hasSpaceForParity(candidate, freeBytes))
                 .findAny();
         name.ifPresent(this::copyFile);
         name.ifPresent(backlogNames::remove);
         return name.isPresent();
+    }
+
+    /** Parity that replaces a copy frees space, so it is omitted only if it alone would make the server refuse messages. */
+    private boolean hasSpaceForParity(String name, long freeBytes) {
+        long spareBytes = freeBytes - GroupCommitter.RESERVE_BYTES;
+        long parityBytes = ParityFile.estimateBytes(parityFiles.countUncoveredBytes(name));
+        return formerlyCopiedNames.contains(name)
+                ? spareBytes < 0 || parityBytes <= spareBytes
+                : parityBytes <= spareBytes - PARITY_MARGIN_BYTES;
     }
 
     /** Returns whether anything was repaired since the last call. */
@@ -328,6 +339,7 @@ final class Mirror implements AutoCloseable {
     synchronized void setReduced(boolean isReduced) throws IOException {
         if (isReduced) {
             reduced = true;
+            listNames().stream().filter(Mirror::isBulkFile).forEach(formerlyCopiedNames::add);
             deleteCopies(Mirror::isBulkFile);
             collectBacklog();
             LOG.warn(
@@ -335,6 +347,7 @@ final class Mirror implements AutoCloseable {
                     directory);
         } else {
             collectBacklog();
+            formerlyCopiedNames.clear();
             reduced = false;
         }
     }

@@ -19,9 +19,6 @@ final class Scrubber implements AutoCloseable {
     /** Below this much free space the mirror is reduced, before the server would refuse messages. */
     static final long MIN_FREE_BYTES = 128 << 20;
 
-    /** The parity of older files leaves this much, so that it never makes the server refuse messages at once. */
-    private static final long MIN_FREE_BYTES_FOR_PARITY = GroupCommitter.RESERVE_BYTES + (8 << 20);
-
     private static final Duration TICK = Duration.ofSeconds(1);
     private static final Duration MIN_PASS_INTERVAL = Duration.ofSeconds(30);
     private static final Duration MAX_PASS_INTERVAL = Duration.ofHours(20);
@@ -100,7 +97,7 @@ final class Scrubber implements AutoCloseable {
         sliceStartNanos = System.nanoTime();
         if (mirror.isReduced()
                 && !isOverBudget
-                && freeBytes.getAsLong() - mirror.countUncopiedBytes() >= 2 * MIN_FREE_BYTES) {
+                && freeBytes.getAsLong() - mirror.countUncopiedBytes() >= Database.MIRROR_RESUME_BYTES) {
             mirror.setReduced(false);
         }
         while (pauseIfDue()) {
@@ -111,7 +108,7 @@ final class Scrubber implements AutoCloseable {
             if (mirror.mayHaveObsoleteCopies()) {
                 mirror.deleteObsoleteCopies(database::listLiveFiles);
             }
-            if (!mirror.copyBacklogFile(freeBytes.getAsLong() - MIN_FREE_BYTES_FOR_PARITY)) {
+            if (!mirror.copyBacklogFile(freeBytes.getAsLong())) {
                 return;
             }
             hasUnverifiedPages = true;

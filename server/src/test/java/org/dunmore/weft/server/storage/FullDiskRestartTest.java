@@ -26,9 +26,6 @@ class FullDiskRestartTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a start copies its tables, and the reduction deletes the copies without space for parity",
-            withExceptions = AssertionError.class)
     void tablesThatAStartWritesHaveParityIfTheDiskHasFilledDuringTheStop() throws IOException {
         try (Database database = new Database(directory)) {
             new RandomRows(new Random(1)).fillDatabase(database);
