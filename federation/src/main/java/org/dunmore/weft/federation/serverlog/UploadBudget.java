@@ -11,6 +11,9 @@ public final class UploadBudget {
     /** Uploads are added up to this part of a replica's limit, so that small changes of the limit evict nothing. */
     private static final int ADMISSION_PERCENT = 80;
 
+    /** A byte is stored in the database and in its mirror, and leaves one free. */
+    private static final int SPARE_BYTES_PER_COPIED_BYTE = 3;
+
     private static final int WINDOW_BYTES = 256 << 10;
     private static final long HEAL_PAUSE_MILLIS = 5000;
 
@@ -22,7 +25,7 @@ public final class UploadBudget {
     private final LongSupplier lastBulkMillis;
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
     private long unconfirmedBytes;
-    private LongSupplier maxLocalBytes = () -> Long.MAX_VALUE;
+    private LongSupplier spareBytes = () -> Long.MAX_VALUE;
 
     UploadBudget(NodeContext context, Collection<Replica> replicas, LongSupplier lastBulkMillis) {
         this.context = context;
@@ -30,9 +33,9 @@ public final class UploadBudget {
         this.lastBulkMillis = lastBulkMillis;
     }
 
-    /** Sets how much of this disk the log's copies of uploads may take. */
-    public void setLocalLimit(LongSupplier bytes) {
-        maxLocalBytes = bytes;
+    /** Sets the free space of this disk above its reserve. The log's copies of uploads leave as much of it as they take. */
+    public void setSpareBytes(LongSupplier bytes) {
+        spareBytes = bytes;
     }
 
     /** Returns whether a replica that accepts uploads is reachable, and the links to all have capacity for further bytes. */
@@ -64,7 +67,7 @@ public final class UploadBudget {
     /** Returns how many more bytes of uploads both this disk and the replica with the most space take. It may be negative. */
     public long getFreeBytes() {
         return Math.min(
-                maxLocalBytes.getAsLong() - context.store().getIndex().getUploadBytes(),
+                (spareBytes.getAsLong() - context.store().getIndex().getUploadBytes()) / SPARE_BYTES_PER_COPIED_BYTE,
                 replicas.stream()
                         .filter(replica -> replica.isSelected() && replica.getFirstContactMillis() != Scheduler.NEVER)
                         .mapToLong(replica -> replica.getFreeUploadBytes(ADMISSION_PERCENT))

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps the database within {@code storage.budget_mib}: it evicts the oldest history, and purges the files. Use it on the event loop only. */
 public final class DiskBudget {
+    public static final String SUSPENDED_MIRROR_PROBLEM =
+            "The database has no mirror, because storage.budget_mib leaves no space for one.";
+
     private static final Logger LOG = LoggerFactory.getLogger(DiskBudget.class);
 
     /** The default budget is this share of the database and the free space together. Files and backups need the rest. */
@@ -67,8 +70,8 @@ public final class DiskBudget {
     void startEnforcing(DiskPurger purger) {
         if (permitsEviction()) {
             // Otherwise each start would copy the files again that the last run had no space for.
-            long usedBytes = database.measureFileBytes();
-            long unmirroredBytes = database.countUnmirroredBytes();
+            long usedBytes = measureUsedBytes();
+            long unmirroredBytes = excludeUploads(database.countUnmirroredBytes());
             setMirrorSuspended(
                     unmirroredBytes > usedBytes / 4 && usedBytes + unmirroredBytes > computeBudgetBytes(usedBytes));
             scheduleCheck(purger);
@@ -86,7 +89,7 @@ public final class DiskBudget {
     }
 
     Report collectReport() {
-        long usedBytes = database.measureFileBytes();
+        long usedBytes = measureUsedBytes();
         long budgetBytes = computeBudgetBytes(usedBytes);
         long evictedCount = context.rooms().getRooms().stream()
                 .mapToLong(room -> room.getEvictedHistory().findEndPosition())
@@ -102,7 +105,7 @@ public final class DiskBudget {
                                     : "nothing is evicted, because storage.archives names fewer than two servers"));
         }
         if (isMirrorSuspended) {
-            problems.add("The database has no mirror, because storage.budget_mib leaves no space for one.");
+            problems.add(SUSPENDED_MIRROR_PROBLEM);
         }
         if (getArchiveNames().isEmpty() && evictedCount > 0) {
             problems.add("History is evicted, but storage.archives names no server. Name its archive again.");
@@ -122,6 +125,20 @@ public final class DiskBudget {
                                 .formatted(name, count)));
         return new Report(
                 budgetBytes, usedBytes, getArchiveNames(), evictedCount, archives.getHostedBytesByOwner(), problems);
+    }
+
+    private long measureUsedBytes() {
+        return excludeUploads(database.measureFileBytes());
+    }
+
+    /** The server log's copies of uploads are attachments, which the budget does not cover. They are stored uncompressed. */
+    private long excludeUploads(long byteCount) {
+        long uploadBytes = context.gateway().getReplicatedStore().getIndex().getUploadBytes();
+        if (uploadBytes == 0) {
+            return byteCount;
+        }
+        double dataBytes = (database.measureFileBytes() + database.countUnmirroredBytes()) / 2.0;
+        return (long) (byteCount * Math.max(0, 1 - uploadBytes / dataBytes));
     }
 
     private List<String> getArchiveNames() {
@@ -164,7 +181,7 @@ public final class DiskBudget {
     }
 
     private CompletableFuture<Void> enforceBudget(DiskPurger purger) {
-        long usedBytes = database.measureFileBytes();
+        long usedBytes = measureUsedBytes();
         long budgetBytes = computeBudgetBytes(usedBytes);
         if (isMirrorSuspended && 2 * usedBytes < (long) (TARGET_SHARE * budgetBytes)) {
             setMirrorSuspended(false);
@@ -177,16 +194,16 @@ public final class DiskBudget {
                 .thenCompose(report -> {
                     setObstacle(report.obstacle());
                     unpurgedBytes += FREED_BYTES_PER_EVICTED_BYTE * report.evictedBytes();
-                    return purgeIfWorthwhile(purger, usedBytes).thenRun(() -> {
-                        if (report.isExhausted() && database.measureFileBytes() >= (long) (START_SHARE * budgetBytes)) {
+                    return purgeIfWorthwhile(purger).thenRun(() -> {
+                        if (report.isExhausted() && measureUsedBytes() >= (long) (START_SHARE * budgetBytes)) {
                             setMirrorSuspended(true);
                         }
                     });
                 });
     }
 
-    private CompletableFuture<Void> purgeIfWorthwhile(DiskPurger purger, long usedBytes) {
-        if (unpurgedBytes < usedBytes / MAX_WRITE_AMPLIFICATION
+    private CompletableFuture<Void> purgeIfWorthwhile(DiskPurger purger) {
+        if (unpurgedBytes < database.measureFileBytes() / MAX_WRITE_AMPLIFICATION
                 || !context.commitGate().isStorageAvailable()) {
             return CompletableFuture.completedFuture(null);
         }

@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,6 +33,8 @@ import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.HttpsCredentials;
 import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.admin.DiskBudget;
+import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.transport.TcpOptions;
 import org.jspecify.annotations.Nullable;
@@ -251,7 +254,7 @@ final class DoctorCommand implements Callable<Integer> {
                     Level.WARNING,
                     "disk",
                     Math.ceilDiv(damage.unmirroredBytes(), 1 << 20)
-                            + " MiB of the database have no second copy; free that space and 256 MiB more");
+                            + " MiB of the database have no second copy; " + getMirrorAdvice(status, damage));
         }
         for (DamageReport report : damage.reports()) {
             if (report.isRecentAt(status.time())) {
@@ -263,6 +266,20 @@ final class DoctorCommand implements Callable<Integer> {
                                 + report.detail());
             }
         }
+    }
+
+    private static String getMirrorAdvice(ServerStatus status, ServerStatus.DamageRow damage) {
+        long lackingBytes = damage.unmirroredBytes() + Database.MIRROR_RESUME_BYTES - status.diskFreeBytes();
+        List<String> steps = new ArrayList<>();
+        if (status.storage() != null && status.storage().problems().contains(DiskBudget.SUSPENDED_MIRROR_PROBLEM)) {
+            steps.add("raise storage.budget_mib");
+        }
+        if (lackingBytes > 0) {
+            steps.add("free " + Math.ceilDiv(lackingBytes, 1 << 20) + " MiB");
+        }
+        return steps.isEmpty()
+                ? "the disk has space for it, so see the server's log if this lasts"
+                : String.join(" and ", steps);
     }
 
     private void checkClock(@Nullable Long offsetMillis) {

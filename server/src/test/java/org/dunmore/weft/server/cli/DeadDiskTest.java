@@ -128,6 +128,13 @@ class DeadDiskTest extends FederationFixture {
             assertThat(MediaTest.downloadFile(carol, file.getKey()).body()).isEqualTo(file.getValue());
         }
         assertThat(MediaTest.downloadFile(alice, erasedUri).statusCode()).isEqualTo(404);
+
+        // Reports are stored in order, so that of the deleted file follows any about the returned ones.
+        String deletedUri = contentsByUri.keySet().iterator().next();
+        Files.delete(directory.resolve("north/data/media/uploads" + deletedUri.substring(deletedUri.lastIndexOf('/'))));
+        assertThat(MediaTest.downloadFile(carol, deletedUri).body()).isEqualTo(contentsByUri.get(deletedUri));
+        waitUntil(() -> runOn("north", "doctor").contains("media/uploads/"));
+        assertThat(runOn("north", "doctor")).containsOnlyOnce("media/uploads/");
     }
 
     @Test
@@ -238,26 +245,24 @@ class DeadDiskTest extends FederationFixture {
 
     @Test
     void uploadBeyondTheQuotaIsReportedAndDelaysNoOther() throws Exception {
-        restartWithSettings("north", "[storage]", "budget_mib = 64");
+        addSmallReplica();
+
         sendFile(new byte[9 << 20]);
         sendFile(MediaTest.createContent(100_000));
-
-        addReplica();
 
         awaitUnarchivedUploads(1);
         awaitReplication();
         assertThat(getHostedBytes()).isBetween(100_000L, 150_000L);
     }
 
-    /** The budget leaves 8 MiB for the copies, of which files outside single-server rooms get half. */
+    /** The replica leaves 8 MiB for the copies, of which files outside single-server rooms get half. */
     @Test
     void uploadsOfOneUserLeaveSpaceForAnotherUserAndForSingleServerRooms() throws Exception {
-        restartWithSettings("north", "[storage]", "budget_mib = 64");
+        addSmallReplica();
         JsonClient carol = federation.registerUser("north", "carol");
         for (int index = 0; index < 12; index++) {
             MediaTest.uploadFile(alice, MediaTest.createContent(700_000));
         }
-        addReplica();
         awaitUnarchivedUploads(8);
 
         byte[] content = MediaTest.createContent(700_000);
@@ -347,13 +352,14 @@ class DeadDiskTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the copies of uploads are limited to an eighth of the budget",
-            withExceptions = AssertionError.class)
     void uploadAboveAnEighthOfTheBudgetSurvivesAWipe() throws Exception {
         restartWithSettings("north", "[storage]", "budget_mib = 64");
         String uri = sendFile(new byte[9 << 20]);
         addReplica();
+        awaitUnarchivedUploads(0);
+        awaitReplication();
+        assertThat(federation.createAdminClient("north").get("/status").at("/storage/used_bytes").longValue())
+                .isLessThan(9 << 20);
 
         wipeDisk();
         federation.startServer("north");
@@ -444,6 +450,15 @@ class DeadDiskTest extends FederationFixture {
                 .federation()
                 .listen());
         federation.editConfig("north", "seeds = []", "seeds = [\"" + address + "\"]");
+        awaitReplication();
+    }
+
+    /** Its pool has 20 MiB. It announces half of that, of which north uses 80%. */
+    private void addSmallReplica() throws Exception {
+        addReplica();
+        federation.stopServer("north");
+        restartWithSettings("south", "[storage]", "budget_mib = 160");
+        federation.startServer("north");
         awaitReplication();
     }
 

@@ -260,6 +260,7 @@ class DiskBudgetTest extends FederationFixture {
                 () -> Arrays.stream(mirror.toFile().list()).anyMatch(name -> name.contains(".sst"));
         waitUntil(() -> !hasTableCopy.getAsBoolean()
                 && getStorageStatus().path("problems").toString().contains("has no mirror"));
+        assertThat(runOn("north", "doctor")).contains("no second copy; raise storage.budget_mib");
 
         Path file = federation.getConfigFile("north");
         Files.writeString(file, Files.readString(file).replace("budget_mib = 1\n", "budget_mib = 100\n"));
