@@ -70,8 +70,23 @@ public final class LogInbox {
 
     /** Merges all rows and one batch of room chunks, and returns whether more remain. The first call belongs to the start's task. */
     public static boolean mergeRecords(ReplicatedStore store) {
+        return mergeRecords(store, BATCH_RECORD_COUNT);
+    }
+
+    /** Like {@link #mergeRecords}, but merges no chunk. */
+    public static boolean mergeRows(ReplicatedStore store) {
+        return mergeRecords(store, 0);
+    }
+
+    /** Returns the keys of the chunks that have yet to be merged. It reads their values. */
+    public static Stream<byte[]> streamChunkKeys(KeyValueStore store) {
+        return store.streamKeys(Table.LOG_INBOX.createKey(1))
+                .map(key -> readEntry(store, key).record.key());
+    }
+
+    private static boolean mergeRecords(ReplicatedStore store, int maxChunkCount) {
         List<byte[]> chunkKeys =
-                store.listKeys(Table.LOG_INBOX.createKey(1), Table.LOG_INBOX.createKey(2), BATCH_RECORD_COUNT);
+                store.listKeys(Table.LOG_INBOX.createKey(1), Table.LOG_INBOX.createKey(2), maxChunkCount + 1);
         Consumer<byte[]> merger = key -> {
             Entry entry = readEntry(store, key);
             store.mergeRecord(entry.record, entry.isWrittenAfterLoss);
@@ -79,8 +94,8 @@ public final class LogInbox {
         };
         LogImport.updateRows(store, Table.LOG_INBOX.createKey(UNDO_CLASS), merger);
         LogImport.updateRows(store, Table.LOG_INBOX.createKey(0), merger);
-        chunkKeys.forEach(merger);
-        return chunkKeys.size() == BATCH_RECORD_COUNT;
+        chunkKeys.stream().limit(maxChunkCount).forEach(merger);
+        return chunkKeys.size() > maxChunkCount;
     }
 
     private static Stream<LogRecord> streamUnversionedRecords(KeyValueStore source) {

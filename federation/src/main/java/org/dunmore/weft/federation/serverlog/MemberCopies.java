@@ -1,10 +1,12 @@
 package org.dunmore.weft.federation.serverlog;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,7 +22,6 @@ import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomLink;
-import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,18 @@ final class MemberCopies {
     /** An event is offered once it is this old, so that the offer causes no fetch. An unanswered offer is replaced after this time. */
     private static final long OFFER_DELAY_MILLIS = 30_000;
 
-    /** The pending confirmation of the own event at {@code position}. */
+    /** The pending confirmation of the own event at {@code position}. The last {@code unsubscribedCount} checks found no subscriber. */
     private record Request(
             Room room,
             int position,
             long dueMillis,
-            @Nullable OfferDelivery offer) {}
+            @Nullable OfferDelivery offer,
+            int unsubscribedCount) {
+        /** The first of those checks has sent an offer, and the second has found it unconfirmed. */
+        boolean isStalled() {
+            return unsubscribedCount > 1;
+        }
+    }
 
     private final NodeContext context;
     private final Directory directory;
@@ -47,23 +54,32 @@ final class MemberCopies {
     private final AbsentServers absentServers;
     private final ChunkIndex index;
     private final ObjIntConsumer<Room> receiptListener;
+    private final Consumer<Room> changeListener;
     private final Alarm alarm;
     private final Map<RoomId, Request> requests = new LinkedHashMap<>();
 
-    /** {@code receiptListener} gets the position of each own event that a member has confirmed. */
+    /** The last own event of each room that a member has confirmed in this run, or that its stream has taken. */
+    private final Map<RoomId, Integer> checkedPositions = new HashMap<>();
+
+    /**
+     * @param receiptListener gets the position of each own event that a member has confirmed
+     * @param changeListener gets a room whose request has stalled, or has ended without a receipt
+     */
     MemberCopies(
             NodeContext context,
             Directory directory,
             Replicator replicator,
             Outbox outbox,
             AbsentServers absentServers,
-            ObjIntConsumer<Room> receiptListener) {
+            ObjIntConsumer<Room> receiptListener,
+            Consumer<Room> changeListener) {
         this.context = context;
         this.directory = directory;
         this.replicator = replicator;
         this.outbox = outbox;
         this.absentServers = absentServers;
         this.receiptListener = receiptListener;
+        this.changeListener = changeListener;
         index = new ChunkIndex(context.store());
         alarm = new Alarm(context.scheduler(), this::sendOffers);
     }
@@ -77,6 +93,12 @@ final class MemberCopies {
     boolean isIsolated(Room room) {
         return streamMembers(room).noneMatch(Peer::isConnected)
                 && streamMembers(room).anyMatch(Peer::isUnreachable);
+    }
+
+    /** Returns whether no member subscribes to {@code room} or confirms an own event, as when its disk is full. */
+    boolean isStalled(Room room) {
+        Request request = requests.get(room.getId());
+        return request != null && request.isStalled();
     }
 
     /** Returns the position of this server's last event in {@code room}, or -1. */
@@ -113,7 +135,7 @@ final class MemberCopies {
     }
 
     /** Returns whether {@link #RECEIPT_INTERVAL_EVENTS} own events follow the last confirmed one. */
-    boolean isReceiptDue(Room room) {
+    private boolean isReceiptDue(Room room) {
         Origin origin =
                 room.getChains().findOrigin(context.identity().certificate().key());
         int sequence = origin == null ? 0 : origin.getLatestBranch().getHeadSequence();
@@ -124,17 +146,28 @@ final class MemberCopies {
         return position < 0 || Math.abs(sequence - room.getEvent(position).getSequence()) >= RECEIPT_INTERVAL_EVENTS;
     }
 
-    /** Has a connected member confirm the last own event, unless a request is pending. The request ends if no member is connected. */
+    /**
+     * Checks that a member takes the last own event, unless a request is pending. That needs a receipt if the room has a tail or no
+     * subscriber, or if {@link #isReceiptDue}. A request that has not stalled ends if no member is connected.
+     */
     void requestReceipt(Room room) {
         int position = requests.containsKey(room.getId()) ? -1 : findLastOwnPosition(room);
-        if (position >= 0) {
+        if (position >= 0
+                && (position != checkedPositions.getOrDefault(room.getId(), -1)
+                        || index.findSkippedRange(room) != null
+                        || isReceiptDue(room))) {
             long dueMillis = context.scheduler().getNow() + OFFER_DELAY_MILLIS;
-            requests.put(room.getId(), new Request(room, position, dueMillis, null));
+            requests.put(room.getId(), new Request(room, position, dueMillis, null, 0));
             alarm.wakeAt(dueMillis);
         }
     }
 
-    void cancelRequest(Room room) {
+    void removeRoom(Room room) {
+        cancelRequest(room);
+        checkedPositions.remove(room.getId());
+    }
+
+    private void cancelRequest(Room room) {
         Request request = requests.remove(room.getId());
         if (request != null && request.offer != null) {
             outbox.cancelDelivery(request.offer);
@@ -146,41 +179,62 @@ final class MemberCopies {
         for (Request request : List.copyOf(requests.values())) {
             if (request.dueMillis <= now) {
                 cancelRequest(request.room);
-                if (streamMembers(request.room).anyMatch(Peer::isConnected)) {
-                    requests.put(
-                            request.room.getId(),
-                            new Request(request.room, request.position, now + OFFER_DELAY_MILLIS, startOffer(request)));
-                }
+                advanceRequest(request, now);
             }
         }
         requests.values().forEach(request -> alarm.wakeAt(request.dueMillis));
     }
 
-    /** Returns null while the stream to each connected member has yet to reach the event. */
-    private @Nullable OfferDelivery startOffer(Request request) {
+    private void advanceRequest(Request request, long now) {
         Room room = request.room;
-        RoomReplica replica = replicator.openReplica(room.getId());
-        List<RoomLink> links = replica.getLinks().stream()
+        if (!hasHolder(room) || !(request.isStalled() || streamMembers(room).anyMatch(Peer::isConnected))) {
+            return;
+        }
+        List<RoomLink> links = replicator.openReplica(room.getId()).getLinks().stream()
                 .filter(link -> link.getPeer().isConnected()
-                        && isHolder(room, link.getPeer().getName()))
+                        && isHolder(room, link.getPeer().getName())
+                        && !room.isWithheldFrom(link.getPeer().getName()))
                 .toList();
         boolean hasSubscriber = links.stream().anyMatch(link -> link.findHeldEvents() != null);
-        Peer member = links.stream()
+        int position = hasSubscriber ? request.position : findLastOwnPosition(room);
+        // Empty while the stream to each subscriber has yet to reach the event.
+        List<Peer> members = links.stream()
                 .filter(link -> {
                     EventSet heldEvents = link.findHeldEvents();
-                    return heldEvents == null ? !hasSubscriber : heldEvents.contains(room.getEvent(request.position));
+                    return heldEvents == null ? !hasSubscriber : heldEvents.contains(room.getEvent(position));
                 })
                 .map(RoomLink::getPeer)
-                .min(Comparator.comparing(Peer::isShared))
-                .orElse(null);
-        if (member == null) {
-            return null;
+                .sorted(Comparator.comparing(Peer::isShared))
+                .toList();
+        if (index.findSkippedRange(room) == null
+                && !isReceiptDue(room)
+                && (hasSubscriber ? !members.isEmpty() : findUnconfirmedStart(room) > position)) {
+            checkedPositions.put(room.getId(), position);
+            changeListener.accept(room);
+            return;
         }
+        OfferDelivery offer = members.isEmpty()
+                ? null
+                : startOffer(room, position, members.get(request.unsubscribedCount % members.size()));
+        Request next = new Request(
+                room,
+                position,
+                now + OFFER_DELAY_MILLIS,
+                offer,
+                hasSubscriber ? 0 : request.unsubscribedCount + 1);
+        requests.put(room.getId(), next);
+        if (next.isStalled() && !request.isStalled()) {
+            changeListener.accept(room);
+        }
+    }
+
+    private OfferDelivery startOffer(Room room, int position, Peer member) {
         OfferDelivery offer =
-                new OfferDelivery(room.getId(), room.getEvent(request.position).getId(), member.getName(), _ -> {
+                new OfferDelivery(room.getId(), room.getEvent(position).getId(), member.getName(), _ -> {
                     requests.remove(room.getId());
-                    index.putReceipt(room, new ChunkIndex.Receipt(member.getName(), request.position));
-                    receiptListener.accept(room, request.position);
+                    checkedPositions.put(room.getId(), position);
+                    index.putReceipt(room, new ChunkIndex.Receipt(member.getName(), position));
+                    receiptListener.accept(room, position);
                 });
         outbox.addDelivery(offer, Delivery.Priority.BACKGROUND);
         return offer;

@@ -5,16 +5,19 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.serverlog.LogQuota;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.Outbox;
@@ -24,10 +27,11 @@ import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the events that no other live server holds in the server log, as chunks: all of a room without another holder, and
- * the <em>tail</em> of a room whose members are unreachable. A tail starts at the first event that no member provably holds.
+ * the <em>tail</em> of a room whose members are unreachable or store nothing. A tail starts at the first event that no member provably holds.
  */
 final class RoomArchive {
     private static final long APPEND_DELAY_MILLIS = 500;
@@ -66,6 +70,9 @@ final class RoomArchive {
     /** The rooms that have left {@link #gapRoomIds} for a fetch of evicted history, until their gap is filled. */
     private final Set<RoomId> stalledGapRoomIds = new HashSet<>();
 
+    /** The result of {@link #collectUnimportedRoomIds} while the disk is full. */
+    private @Nullable Set<RoomId> unimportedRoomIds;
+
     private long lastRewriteMillis = Scheduler.DISTANT_PAST;
 
     RoomArchive(
@@ -84,7 +91,7 @@ final class RoomArchive {
         index = new ChunkIndex(context.store());
         importer = new ChunkImporter(context, index, replicator, this::handleImported);
         alarm = new Alarm(context.scheduler(), this::runSteps);
-        memberCopies = new MemberCopies(context, directory, replicator, outbox, absentServers, this::handleReceipt);
+        memberCopies = new MemberCopies(context, directory, replicator, outbox, absentServers, this::handleReceipt, this::handleAppended);
         isolationAlarm = new Alarm(context.scheduler(), this::detectIsolationChanges);
     }
 
@@ -92,6 +99,7 @@ final class RoomArchive {
         index.initializeIndex();
         context.store().addListener(Table.ROOM_CHUNKS, key -> {
             index.addReturned(RoomChunk.fromPartKey(key));
+            unimportedRoomIds = null;
             importer.requestPass();
             alarm.wakeNow();
         });
@@ -139,6 +147,31 @@ final class RoomArchive {
         return importer.hasWork();
     }
 
+    /** Returns whether a full disk has stopped the import, and no chunk on this disk adds to the room. */
+    boolean isUnaffectedByPausedImport(RoomId roomId) {
+        if (storageAvailable.getAsBoolean()) {
+            return false;
+        }
+        if (unimportedRoomIds == null) {
+            unimportedRoomIds = collectUnimportedRoomIds();
+        }
+        return !unimportedRoomIds.contains(roomId);
+    }
+
+    private Set<RoomId> collectUnimportedRoomIds() {
+        return Stream.concat(
+                        Stream.iterate(index.findNextReturned(null), Objects::nonNull, index::findNextReturned),
+                        LogInbox.streamChunkKeys(context.store())
+                                .filter(Table.ROOM_CHUNKS::containsKey)
+                                .map(RoomChunk::fromPartKey))
+                .filter(chunk -> {
+                    Room room = context.rooms().findRoom(chunk.roomId());
+                    return room == null || !chunk.matchesRoom(room);
+                })
+                .map(RoomChunk::roomId)
+                .collect(Collectors.toSet());
+    }
+
     /** Returns whether a member has returned events of the room, and the import of a tail that waited for them has not ended. */
     boolean isImportingTail(RoomId roomId) {
         return importer.isRetrying(roomId);
@@ -174,7 +207,7 @@ final class RoomArchive {
         unarchivedRoomIds.remove(room.getId());
         isolatedRoomIds.remove(room.getId());
         throttledRoomIds.remove(room.getId());
-        memberCopies.cancelRequest(room);
+        memberCopies.removeRoom(room);
         index.deleteRoom(room);
     }
 
@@ -232,12 +265,15 @@ final class RoomArchive {
     }
 
     private void runSteps() {
+        if (storageAvailable.getAsBoolean()) {
+            unimportedRoomIds = null;
+        }
         for (int step = 0; step < STEPS_PER_TASK && hasWork(); step++) {
-            if (importer.hasWork()) {
-                importer.runSlice();
-            } else if (!storageAvailable.getAsBoolean()) {
+            if (!storageAvailable.getAsBoolean() && (importer.hasOpenImport() || !importer.hasWork())) {
                 alarm.wakeAfter(STORAGE_POLL_MILLIS);
                 return;
+            } else if (importer.hasWork()) {
+                importer.runSlice();
             } else if (!gapRoomIds.isEmpty()) {
                 runStep(gapRoomIds, stalledGapRoomIds, getRoom(gapRoomIds.getFirst()), this::fillGap);
             } else {
@@ -295,10 +331,10 @@ final class RoomArchive {
             } else {
                 fillSkippedRange(room, skipped);
             }
-        } else if (!isIsolated) {
-            if (skipped != null || memberCopies.isReceiptDue(room)) {
-                memberCopies.requestReceipt(room);
-            }
+        } else if (!isIsolated
+                && !(memberCopies.isStalled(room)
+                        && memberCopies.findLastOwnPosition(room) >= index.getEndPosition(room))) {
+            memberCopies.requestReceipt(room);
         } else if (openTail(room)) {
             if (mayExtendTails()) {
                 appendChunk(room);

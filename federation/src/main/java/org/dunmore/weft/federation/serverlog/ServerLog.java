@@ -204,6 +204,12 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     }
 
     @Override
+    public boolean isRoomReady(RoomId roomId) {
+        return areRoomsReady()
+                || (!isSearching() && !awaitsAnyReplica(true) && archive.isUnaffectedByPausedImport(roomId));
+    }
+
+    @Override
     public Collection<String> listReplicaNames() {
         return roster.listNames();
     }
@@ -325,9 +331,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     }
 
     private void mergeInbox() {
-        mergingInbox = LogInbox.mergeRecords(store);
+        boolean hasStorage = peers.isStorageAvailable();
+        mergingInbox = hasStorage ? LogInbox.mergeRecords(store) : LogInbox.mergeRows(store);
         if (mergingInbox) {
-            scheduler.scheduleAction(scheduler.getNow() + 1, this::mergeInbox);
+            scheduler.scheduleAction(scheduler.getNow() + (hasStorage ? 1 : BUSY_INTERVAL_MILLIS), this::mergeInbox);
         }
     }
 

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.serverlog;
 
+import org.dunmore.weft.core.event.RoomId;
+
 /** Tells the client API when the replicated tables, and the rooms without another server, are complete enough to answer from. */
 public interface ServerLogGate {
     /** Returns false while reachable replicas are returning rows, or are being searched for. That wait is limited. */
@@ -7,6 +9,11 @@ public interface ServerLogGate {
 
     /** The same for the rooms that have no other server. */
     boolean areRoomsReady();
+
+    /** The same for one of those rooms, which does not wait for the import of the others while a full disk stops that. */
+    default boolean isRoomReady(RoomId roomId) {
+        return areRoomsReady();
+    }
 
     /**
      * Returns whether a replica may hold rows or rooms that this disk has lost: a row that is absent may exist, and one that

@@ -186,6 +186,75 @@ class SoleRoomCopyTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void messagesSentWhileTheOtherServerIsFullSurviveAWipe(boolean isRestarted) {
+        Fixture fixture = createReplicatedFixture();
+        fixture.getServer(1).getProcess().setStorageAvailable(false);
+        fixture.sendMessage(0);
+        if (isRestarted) {
+            fixture.restartServer(0, _ -> {});
+        }
+        simulation.runFor(80_000);
+        assertThat(listChunkStarts()).isNotEmpty();
+        EventId lastId = fixture.sendMessage(0);
+        simulation.runFor(5000);
+
+        server.kill();
+        server.wipeDisk();
+        fixture.getServer(1).getProcess().setStorageAvailable(true);
+        server.start();
+        simulation.runFor(300_000);
+
+        assertThat(List.of(0, 1)).allMatch(index -> fixture.hasEvent(index, lastId));
+        assertThat(listChunkStarts()).isEmpty();
+    }
+
+    @Test
+    void tailLeavesTheLogWhenTheFullServerHasSpaceAgain() {
+        Fixture fixture = createReplicatedFixture();
+        fixture.sendMessage(0);
+        simulation.runFor(120_000);
+        assertThat(listChunkStarts()).isEmpty();
+        fixture.getServer(1).getProcess().setStorageAvailable(false);
+        fixture.sendMessage(0);
+        simulation.runFor(3_600_000);
+        fixture.sendMessage(0);
+        assertThat(listChunkStarts()).isNotEmpty();
+
+        fixture.getServer(1).getProcess().setStorageAvailable(true);
+        simulation.runFor(120_000);
+
+        assertThat(listChunkStarts()).isEmpty();
+    }
+
+    @Test
+    void fullDiskPausesTheImportOfReturnedChunks() {
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        RoomId otherRoomId = simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        EventId lastId = fixture.sendMessages(0, 5000);
+        simulation.runFor(30_000);
+        owner.awaitReplication(60_000);
+        server.kill();
+        server.restoreBackup(backup);
+        server.start();
+        int backupLength = fixture.getRoom(0).getLength();
+        simulation.runUntil(
+                () -> fixture.getRoom(0).getLength() > backupLength, 60_000, () -> "the import has not started");
+
+        server.getProcess().setStorageAvailable(false);
+        int pausedLength = fixture.getRoom(0).getLength();
+        simulation.runFor(120_000);
+
+        assertThat(fixture.getRoom(0).getLength()).isEqualTo(pausedLength);
+        assertThat(owner.getLog().isRoomReady(fixture.roomId())).isFalse();
+        assertThat(owner.getLog().isRoomReady(otherRoomId)).isTrue();
+        server.getProcess().setStorageAvailable(true);
+        fixture.awaitEvent(0, lastId);
+    }
+
     @Test
     void tailSurvivesAnErasureARestartAndTwoWipesBeforeTheOtherServerReturns() {
         Fixture fixture = createReplicatedFixture();

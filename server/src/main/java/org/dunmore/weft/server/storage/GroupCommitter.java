@@ -164,6 +164,10 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
 
     private void startCommitIfDue() {
         checkScheduled = false;
+        if (pendingBytes >= EAGER_BATCH_BYTES) {
+            // An import can write much of the reserve between two ticks.
+            checkFreeSpace();
+        }
         if (runningCommit != null && pendingBytes >= MAX_PENDING_BYTES) {
             finishCommit(runningCommit);
         } else if (!waiters.isEmpty() || pendingBytes >= EAGER_BATCH_BYTES) {
