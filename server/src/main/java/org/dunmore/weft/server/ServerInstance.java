@@ -240,7 +240,9 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         node.setForgottenCheck(clientApi.getRoomUsage().memberships()::isForgotten);
         node.startDeletingRooms(clientApi.getRoomUsage()::isUnused);
         node.getLogHost().setPoolSize(this::computeLogPoolBytes);
-        node.getServerLog().getUploadBudget().setSpareBytes(() -> database.getFreeBytes() - GroupCommitter.RESUME_BYTES);
+        node.getServerLog()
+                .getUploadBudget()
+                .setSpareBytes(() -> database.getFreeBytes() - GroupCommitter.RESUME_BYTES);
         node.getServerLog().setRecoveryKey(RecoveryKeyFile.fromConfig(config).readPublicKey());
         node.getServerLog().startReplication();
         return new Components(

@@ -133,7 +133,8 @@ final class ArchiveChannel {
 
     /** Completes with a flag for each chunk, which is 0 if the server lacks it. A failure yields no flags. */
     CompletableFuture<byte[]> checkChunks(List<ChunkReference> references) {
-        List<byte[]> names = references.stream().map(ChunkReference::computeName).toList();
+        List<byte[]> names =
+                references.stream().map(ChunkReference::computeName).toList();
         return sendRequest(new ArchiveMessage.CheckChunks(names), false).thenApply(Result::payload);
     }
 

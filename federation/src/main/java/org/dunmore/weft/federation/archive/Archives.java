@@ -166,7 +166,8 @@ public final class Archives {
     /** An archive that has lost its disk has also restarted, so each new connection is a reason to check it. */
     public void handleHello(Connection connection) {
         archives.stream()
-                .filter(archive -> archive.getServerName().equals(connection.getPeer().getName()))
+                .filter(archive ->
+                        archive.getServerName().equals(connection.getPeer().getName()))
                 .forEach(auditor::checkSamples);
     }
 

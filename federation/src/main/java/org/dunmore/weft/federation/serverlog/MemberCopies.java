@@ -217,11 +217,7 @@ final class MemberCopies {
                 ? null
                 : startOffer(room, position, members.get(request.unsubscribedCount % members.size()));
         Request next = new Request(
-                room,
-                position,
-                now + OFFER_DELAY_MILLIS,
-                offer,
-                hasSubscriber ? 0 : request.unsubscribedCount + 1);
+                room, position, now + OFFER_DELAY_MILLIS, offer, hasSubscriber ? 0 : request.unsubscribedCount + 1);
         requests.put(room.getId(), next);
         if (next.isStalled() && !request.isStalled()) {
             changeListener.accept(room);

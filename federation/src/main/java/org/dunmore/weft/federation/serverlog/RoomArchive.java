@@ -91,7 +91,8 @@ final class RoomArchive {
         index = new ChunkIndex(context.store());
         importer = new ChunkImporter(context, index, replicator, this::handleImported);
         alarm = new Alarm(context.scheduler(), this::runSteps);
-        memberCopies = new MemberCopies(context, directory, replicator, outbox, absentServers, this::handleReceipt, this::handleAppended);
+        memberCopies = new MemberCopies(
+                context, directory, replicator, outbox, absentServers, this::handleReceipt, this::handleAppended);
         isolationAlarm = new Alarm(context.scheduler(), this::detectIsolationChanges);
     }
 

@@ -12,7 +12,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,6 +25,7 @@ import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.ServerSetup;
 import org.dunmore.weft.server.SystemTime;
+import org.dunmore.weft.server.admin.DiskBudget;
 import org.dunmore.weft.server.admin.ServerLogReport;
 import org.dunmore.weft.server.admin.ServerStatus;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
@@ -33,7 +33,6 @@ import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.HttpsCredentials;
 import org.dunmore.weft.server.config.ServerConfig;
-import org.dunmore.weft.server.admin.DiskBudget;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.transport.TcpOptions;
@@ -253,8 +252,8 @@ final class DoctorCommand implements Callable<Integer> {
             printFinding(
                     Level.WARNING,
                     "disk",
-                    Math.ceilDiv(damage.unmirroredBytes(), 1 << 20)
-                            + " MiB of the database have no second copy; " + getMirrorAdvice(status, damage));
+                    Math.ceilDiv(damage.unmirroredBytes(), 1 << 20) + " MiB of the database have no second copy; "
+                            + getMirrorAdvice(status, damage));
         }
         for (DamageReport report : damage.reports()) {
             if (report.isRecentAt(status.time())) {

@@ -358,7 +358,11 @@ class DeadDiskTest extends FederationFixture {
         addReplica();
         awaitUnarchivedUploads(0);
         awaitReplication();
-        assertThat(federation.createAdminClient("north").get("/status").at("/storage/used_bytes").longValue())
+        assertThat(federation
+                        .createAdminClient("north")
+                        .get("/status")
+                        .at("/storage/used_bytes")
+                        .longValue())
                 .isLessThan(9 << 20);
 
         wipeDisk();

@@ -134,7 +134,10 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     }
 
     private boolean isReady(@Nullable RoomId roomId) {
-        return recovery.isServing(roomId) && (roomId == null ? serverLog.areRoomsReady() : hasOtherServer(roomId) || serverLog.isRoomReady(roomId));
+        return recovery.isServing(roomId)
+                && (roomId == null
+                        ? serverLog.areRoomsReady()
+                        : hasOtherServer(roomId) || serverLog.isRoomReady(roomId));
     }
 
     private boolean mayLackEvents(@Nullable RoomId roomId) {
