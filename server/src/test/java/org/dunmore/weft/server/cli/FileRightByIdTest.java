@@ -141,6 +141,11 @@ class FileRightByIdTest extends FederationFixture {
         JsonClient carol = federation.registerUser(readerServerName, "carol");
         TrainingRun.joinRoom(carol, roomId, "north");
         // The server log takes no upload over a metered link.
+        for (String name : List.of("south", "east")) {
+            federation.stopServer(name);
+            federation.editConfig(name, "[federation]", "[federation]\nsite = \"hub\"");
+            federation.startServer(name);
+        }
         federation.stopServer("north");
         federation.editConfig("north", "[federation]", "[federation]\nsite = \"camp\"\nmetered = true");
         // Other servers rarely dial a metered one.
@@ -154,6 +159,7 @@ class FileRightByIdTest extends FederationFixture {
         federation.startServer("north");
         String uri = uploadFile(alice, CONTENT);
         assertThat(pollDownloadStatus(bob, uri)).isEqualTo(200);
+        assertThat(federation.createAdminClient("north").get("/status").at("/server_log/unarchived_uploads").asInt()).isOne();
         federation.stopServer("north");
         Files.delete(directory.resolve("north/data/media/uploads" + uri.substring(uri.lastIndexOf('/'))));
 
