@@ -7,6 +7,7 @@ import { Room } from "./room.js";
 import { RoomState } from "./room-state.js";
 import { ownUserId } from "./storage.js";
 import { store } from "./store.js";
+import { TOMBSTONE_TYPE } from "./upgrades.js";
 
 /** The account data that lists the IDs of the direct rooms with each user. */
 const DIRECT_PATH = encodePath`/user/${ownUserId}/account_data/m.direct`;
@@ -99,8 +100,8 @@ async function createDirectRoom(userId, isEncrypted) {
 }
 
 /**
- * Returns whether the user is joined, `userId` is joined or invited, and nobody else can read the room. It asks the
- * server, because the page loads members lazily.
+ * Returns whether the user is joined, `userId` is joined or invited, nobody else can read the room, and it has no
+ * replacement. It asks the server, because the page loads members lazily.
  * @param {string} roomId
  * @param {string} userId
  * @param {boolean} requiresEncryption
@@ -113,6 +114,7 @@ async function isPrivateWith(roomId, userId, requiresEncryption) {
     if (requireApiError(error).isTemporary()) throw error;
   }
   if (requiresEncryption && !state.isEncrypted()) return false;
+  if (state.getContent(TOMBSTONE_TYPE).replacement_room) return false;
   const userIds = state.listUserIds("join", "invite");
   return (
     state.getMembership(ownUserId) === "join" && userIds.length === 2 && userIds.includes(userId) && state.isPrivate()

@@ -91,13 +91,20 @@ export class Joins {
     return this.joinRoom(room.id, room.getName(), "", true);
   }
 
+  /**
+   * An acceptance from before the page started must not apply to a later invite.
+   * @param {string} roomId
+   */
+  discardAcceptance(roomId) {
+    if (this.#unresumedIds.delete(roomId)) writeValue("accepted", roomId, null);
+  }
+
   resumeAcceptedInvites() {
     for (const roomId of this.#unresumedIds) {
       const room = this.#rooms.get(roomId);
       if (!room || room.isFromCache) continue;
-      this.#unresumedIds.delete(roomId);
+      this.discardAcceptance(roomId);
       if (room.section === "invite") void this.acceptInvite(room);
-      else writeValue("accepted", roomId, null);
     }
   }
 

@@ -134,6 +134,7 @@ class Store {
   /** @param {string} roomId */
   removeRoom(roomId) {
     this.rooms.delete(roomId);
+    this.joins.discardAcceptance(roomId);
     deleteRoom(roomId);
     notifyChange();
   }

@@ -70,21 +70,24 @@ final class GrantRevocations {
     }
 
     void recordGrantee(MediaId id, String serverName) {
-        byte[] key = startKey(GRANTEE_ROW)
-                .writeBytes(id.toBytes())
-                .writeString(serverName)
-                .toByteArray();
+        byte[] key = createGranteeKey(id, serverName);
         if (context.peers().isStorageAvailable() && store.get(key) == null) {
             store.put(key, new byte[0]);
         }
     }
 
+    /** Returns the servers that have asked for the upload by its ID while that right held. */
+    List<String> listGrantees(MediaId id) {
+        byte[] prefix = startKey(GRANTEE_ROW).writeBytes(id.toBytes()).toByteArray();
+        return store.listKeys(prefix).stream()
+                .map(key -> readSuffix(key, prefix).readTrustedString())
+                .toList();
+    }
+
     /** Call it when the right to the upload by its ID has ended. */
     void revokeGrants(MediaId id) {
-        byte[] prefix = startKey(GRANTEE_ROW).writeBytes(id.toBytes()).toByteArray();
-        for (byte[] key : store.listKeys(prefix)) {
-            String serverName = readSuffix(key, prefix).readTrustedString();
-            store.delete(key);
+        for (String serverName : listGrantees(id)) {
+            store.delete(createGranteeKey(id, serverName));
             store.put(
                     startKey(REVOCATION_ROW)
                             .writeString(serverName)
@@ -136,6 +139,13 @@ final class GrantRevocations {
                                 }))
                         .toArray(CompletableFuture[]::new))
                 .whenComplete((_, _) -> awaitedNames.remove(serverName));
+    }
+
+    private static byte[] createGranteeKey(MediaId id, String serverName) {
+        return startKey(GRANTEE_ROW)
+                .writeBytes(id.toBytes())
+                .writeString(serverName)
+                .toByteArray();
     }
 
     private static ByteWriter startKey(int rowType) {

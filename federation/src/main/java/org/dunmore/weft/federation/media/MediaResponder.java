@@ -35,6 +35,7 @@ final class MediaResponder implements Connection.StreamWorker {
     private final MediaFetcher fetcher;
     private final UncitedFetcher uncitedFetcher;
     private final GrantRevocations revocations;
+    private final UploadRefetcher refetcher;
     private final PathSearches pathSearches;
     private final RemovalChecks removalChecks;
     private final Connection connection;
@@ -54,6 +55,7 @@ final class MediaResponder implements Connection.StreamWorker {
             MediaFetcher fetcher,
             UncitedFetcher uncitedFetcher,
             GrantRevocations revocations,
+            UploadRefetcher refetcher,
             PathSearches pathSearches,
             RemovalChecks removalChecks,
             Connection connection,
@@ -62,6 +64,7 @@ final class MediaResponder implements Connection.StreamWorker {
         this.fetcher = fetcher;
         this.uncitedFetcher = uncitedFetcher;
         this.revocations = revocations;
+        this.refetcher = refetcher;
         this.pathSearches = pathSearches;
         this.removalChecks = removalChecks;
         this.connection = connection;
@@ -102,12 +105,22 @@ final class MediaResponder implements Connection.StreamWorker {
         MediaMessage.Reference reference = request.reference();
         UncitedFiles uncitedFiles = context.rights().getUncitedFiles();
         MediaId id = reference.mediaId();
+        String peerName = connection.getPeer().getName();
+        if (reference.equals(MediaMessage.Reference.createUncited(id))
+                && peerName.equals(uncitedFiles.findGrantor(id))) {
+            // The uploader's server has lost the file.
+            readFile(request, () -> sendStatus(request, Status.UNAVAILABLE));
+            return REQUEST_COST;
+        }
         // A peer's citation of an uncited upload stays unverified, or its erasure would delete the upload.
         if (reference.equals(MediaMessage.Reference.createUncited(id)) || uncitedFiles.isUncitedUpload(id)) {
             Status status = uncitedFiles.getUploadStatus(id);
             if (status == Status.AVAILABLE) {
-                // The server log can still return a missing upload.
-                grantUpload(request, () -> sendStatus(request, Status.PENDING));
+                // The server log or another server can still return a missing upload.
+                grantUpload(request, () -> {
+                    var _ = refetcher.startFetches(id, peerName, 0);
+                    sendStatus(request, Status.PENDING);
+                });
                 return REQUEST_COST;
             }
             if (reference.equals(MediaMessage.Reference.createUncited(id))) {

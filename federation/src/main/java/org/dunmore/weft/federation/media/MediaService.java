@@ -56,6 +56,7 @@ public final class MediaService {
     private final UncitedFetcher uncitedFetcher;
     private final UncitedFiles uncitedFiles;
     private final GrantRevocations revocations;
+    private final UploadRefetcher refetcher;
     private final InviteAvatars inviteAvatars;
     private final PathSearches pathSearches;
     private final RemovalChecks removalChecks;
@@ -92,6 +93,7 @@ public final class MediaService {
         uncitedFiles = context.rights().getUncitedFiles();
         uncitedFetcher = new UncitedFetcher(context, pathSearches);
         revocations = new GrantRevocations(context);
+        refetcher = new UploadRefetcher(context, revocations);
         uncitedFiles.setEndListener(revocations::revokeGrants);
         inviteAvatars = new InviteAvatars(context, index, inviteFinder);
         removalChecks = new RemovalChecks(context);
@@ -182,7 +184,16 @@ public final class MediaService {
             if (fetches.isEmpty()
                     && uploadStatus != MediaMessage.Status.UNAVAILABLE
                     && originName.equals(context.node().getServerName())) {
-                return completedFuture(Optional.empty());
+                List<CompletableFuture<Boolean>> refetches = uploadStatus == MediaMessage.Status.AVAILABLE
+                        ? refetcher.startFetches(id, userId, timeoutMillis)
+                        : List.of();
+                return refetches.isEmpty()
+                        ? completedFuture(Optional.empty())
+                        : awaitAnyFetch(refetches)
+                                .exceptionally(_ -> false)
+                                .thenCompose(_ -> uncitedFiles.getUploadStatus(id) == MediaMessage.Status.AVAILABLE
+                                        ? context.files().findManifest(id)
+                                        : completedFuture(Optional.empty()));
             }
             fetches.addFirst(fetchById);
             return awaitAnyFetch(fetches).thenCompose(stored -> {
@@ -358,7 +369,15 @@ public final class MediaService {
                                         SHARED_REPETITION_RATE,
                                         context.peers().getSites().getOwnSiteSize())));
         return new MediaResponder(
-                context, fetcher, uncitedFetcher, revocations, pathSearches, removalChecks, connection, budget);
+                context,
+                fetcher,
+                uncitedFetcher,
+                revocations,
+                refetcher,
+                pathSearches,
+                removalChecks,
+                connection,
+                budget);
     }
 
     private void addCitations(Room room, StoredEvent event, Predicate<Citation> isIndexed) {

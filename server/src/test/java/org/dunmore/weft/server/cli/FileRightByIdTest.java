@@ -159,7 +159,12 @@ class FileRightByIdTest extends FederationFixture {
         federation.startServer("north");
         String uri = uploadFile(alice, CONTENT);
         assertThat(pollDownloadStatus(bob, uri)).isEqualTo(200);
-        assertThat(federation.createAdminClient("north").get("/status").at("/server_log/unarchived_uploads").asInt()).isOne();
+        assertThat(federation
+                        .createAdminClient("north")
+                        .get("/status")
+                        .at("/server_log/unarchived_uploads")
+                        .asInt())
+                .isOne();
         federation.stopServer("north");
         Files.delete(directory.resolve("north/data/media/uploads" + uri.substring(uri.lastIndexOf('/'))));
 
