@@ -173,7 +173,11 @@ export class Outbox {
       if (failure.body.errcode === ENCRYPTED_ROOM_CODE) return room.markEncrypted();
       const isRefused = !failure.isTemporary();
       const precedesUpgrade = failure.status === 403 && !(await fetchSuccessorId(room.id));
-      this.#updateMessage(message, { failure: { status: failure.status, body: failure.body }, isRefused, precedesUpgrade });
+      this.#updateMessage(message, {
+        failure: { status: failure.status, body: failure.body },
+        isRefused,
+        precedesUpgrade,
+      });
       if (!isRefused) throw error;
     }
   }
