@@ -14,6 +14,10 @@ final class QueueLink {
     private static final int MIN_WINDOW_BYTES = 64 << 10;
 
     private static final int MAX_WINDOW_BYTES = 256 << 10;
+
+    /** A status shows no queue if it exceeds the least round trip by at most a quarter and this much. */
+    private static final long MAX_JITTER_MILLIS = 20;
+
     private static final long MIN_RETRY_MILLIS = 250;
     private static final long MAX_RETRY_MILLIS = 30_000;
     private static final long MAX_FORWARDING_RETRY_MILLIS = 600_000;
@@ -31,17 +35,25 @@ final class QueueLink {
     /** Times the offers that ask for a receipt which may have been lost. */
     private final Backoff offerBackoff = new Backoff(MIN_OFFER_INTERVAL_MILLIS, MAX_OFFER_INTERVAL_MILLIS);
 
-    /** The size of each message that awaits its status. */
-    private final ArrayDeque<Integer> unansweredSizes = new ArrayDeque<>();
+    private final ArrayDeque<SentMessage> unansweredMessages = new ArrayDeque<>();
 
     private int unansweredBytes;
     private long sentPosition;
+    private long minRoundTripMillis = Integer.MAX_VALUE;
+
+    /**
+     * The window on a path that counts as saturated, as one behind a proxy that terminates TCP always does. It grows only while
+     * the statuses show no queue.
+     */
+    private int saturatedWindowBytes;
 
     /** Whether the peer must first say what it holds. The destination is not asked, so that batches precede the events. */
     private boolean needsOffer;
 
     /** Whether a batch was refused, so that the link starts again once all statuses have arrived. */
     private boolean isRewinding;
+
+    private record SentMessage(int byteCount, long sentMillis) {}
 
     QueueLink(BatchQueue queue, Connection connection) {
         this.queue = queue;
@@ -56,7 +68,7 @@ final class QueueLink {
         if (isRewinding || backoff.getEndMillis() > now) {
             return;
         }
-        if (unansweredSizes.isEmpty()
+        if (unansweredMessages.isEmpty()
                 && (needsOffer || (offerBackoff.getEndMillis() <= now && queue.findNextPosition(sentPosition) == 0))) {
             offerBackoff.recordFailure(now);
             sendMessage(new MailboxMessage.QueueOffer(queue.queueId, queue.findNextPosition(0)), 0);
@@ -65,6 +77,7 @@ final class QueueLink {
             long position = queue.findNextPosition(sentPosition);
             byte[] batch = position == 0 ? null : queue.readBatch(position);
             if (batch == null) {
+                saturatedWindowBytes = Math.min(saturatedWindowBytes, unansweredBytes);
                 return;
             }
             sentPosition = position;
@@ -76,10 +89,10 @@ final class QueueLink {
     }
 
     void handleStatus(MailboxMessage.QueueStatus status) {
-        if (unansweredSizes.isEmpty()) {
+        if (unansweredMessages.isEmpty()) {
             return;
         }
-        unansweredBytes -= unansweredSizes.remove();
+        recordAnswer(unansweredMessages.remove());
         needsOffer = false;
         sentPosition = Math.clamp(status.heldPosition(), sentPosition, Batch.MAX_POSITION);
         if (!isRewinding && status.result() != BatchResult.STORED) {
@@ -89,11 +102,20 @@ final class QueueLink {
             }
             backoff.recordFailure(queue.context.getScheduler().getNow());
         }
-        if (isRewinding && unansweredSizes.isEmpty()) {
+        if (isRewinding && unansweredMessages.isEmpty()) {
             isRewinding = false;
             needsOffer = true;
             sentPosition = 0;
         }
+    }
+
+    private void recordAnswer(SentMessage message) {
+        unansweredBytes -= message.byteCount;
+        long roundTripMillis = queue.context.getScheduler().getNow() - message.sentMillis;
+        minRoundTripMillis = Math.min(minRoundTripMillis, roundTripMillis);
+        boolean wasQueued = roundTripMillis > minRoundTripMillis + minRoundTripMillis / 4 + MAX_JITTER_MILLIS;
+        saturatedWindowBytes = Math.clamp(
+                (long) saturatedWindowBytes + (wasQueued ? -message.byteCount : message.byteCount), 0, MAX_WINDOW_BYTES);
     }
 
     /** A destination that has lost the predecessor of the first batch accepts its own receipt instead. */
@@ -108,13 +130,13 @@ final class QueueLink {
     private int getWindowBytes() {
         Peer peer = connection.getPeer();
         int siteSize = peer.isShared() ? queue.context.peerManager().getSites().getOwnSiteSize() : 1;
-        return peer.isPathSaturated()
-                ? 0
-                : Math.clamp(connection.getWriteRate(), MIN_WINDOW_BYTES / (siteSize * siteSize), MAX_WINDOW_BYTES);
+        int windowBytes =
+                Math.clamp(connection.getWriteRate(), MIN_WINDOW_BYTES / (siteSize * siteSize), MAX_WINDOW_BYTES);
+        return peer.isPathSaturated() ? Math.min(windowBytes, saturatedWindowBytes) : windowBytes;
     }
 
     private void sendMessage(MailboxMessage message, int byteCount) {
-        unansweredSizes.add(byteCount);
+        unansweredMessages.add(new SentMessage(byteCount, queue.context.getScheduler().getNow()));
         unansweredBytes += byteCount;
         connection.sendMessage(new Message.Mailbox(message));
     }

@@ -263,7 +263,7 @@ final class Replica {
         if (channel.findRequest() instanceof LogMessage.Write write) {
             unconfirmedWrite = write;
         }
-        channel.finishRequest(0);
+        channel.clearRequest();
     }
 
     /** Sends the next request, if one is due. */
@@ -309,7 +309,7 @@ final class Replica {
             }
         } catch (MalformedDataException e) {
             LOG.warn("Replica {} of the server log sent an invalid response: {}", peer.getName(), e.getMessage());
-            channel.finishRequest(0);
+            channel.clearRequest();
             reconcilers.clear();
             unconfirmedWrite = null;
             listedConnection = null;
@@ -323,7 +323,7 @@ final class Replica {
             // The list with which the connection began has already served as the answer to ListLogs.
             return;
         }
-        channel.finishRequest(0);
+        channel.clearRequest();
         chargeTransfer(request instanceof LogMessage.Drop ? 1 : 0);
         listedConnection = connection;
         quota = list.quota();

@@ -26,6 +26,9 @@ final class RequestChannel {
     private long sentMillis;
     private int batchBytes = INITIAL_BATCH_BYTES;
 
+    /** The least time of a response to a small request, or -1. Unlike a handshake, it includes the path beyond a TCP proxy. */
+    private long minResponseMillis = -1;
+
     RequestChannel(Scheduler scheduler, Peer peer) {
         this.scheduler = scheduler;
         this.peer = peer;
@@ -82,11 +85,21 @@ final class RequestChannel {
         }
     }
 
+    /** Ends the outstanding request without measuring its time. */
+    void clearRequest() {
+        request = null;
+    }
+
     /** Ends the outstanding request, which with its response has carried records of {@code transferredBytes}. */
     void finishRequest(int transferredBytes) {
-        request = null;
+        clearRequest();
+        long responseMillis = scheduler.getNow() - sentMillis;
+        if (transferredBytes <= MIN_BATCH_BYTES && (minResponseMillis < 0 || responseMillis < minResponseMillis)) {
+            minResponseMillis = responseMillis;
+        }
         if (isBulk(transferredBytes)) {
-            long transferMillis = Math.max(1, scheduler.getNow() - sentMillis - peer.getMinRoundTripMillis());
+            long transferMillis =
+                    Math.max(1, responseMillis - Math.max(minResponseMillis, peer.getMinRoundTripMillis()));
             batchBytes = Math.clamp(
                     transferredBytes * TARGET_TRANSFER_MILLIS / transferMillis,
                     MIN_BATCH_BYTES,
