@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.client.ApiFixture.User;
@@ -25,6 +28,35 @@ class CreateRoomTest {
         assertThat(amal.createRoom(body)).isEqualTo(roomId);
         assertThat(amal.createRoom(body.replace('1', '2'))).isNotEqualTo(roomId);
         assertThat(server.registerUser("bo").createRoom(body)).isNotEqualTo(roomId);
+    }
+
+    @Test
+    void transactionsOfDataFormat7EnterTheServerLog() {
+        String body = "{'org.dunmore.weft.transaction_id':'1'}";
+        List<User> users = List.of(amal, server.registerUser("bo"));
+        List<String> roomIds = users.stream().map(user -> user.createRoom(body)).toList();
+        amal.sendText(roomIds.getFirst(), "text").assertOk();
+        ApiFixture.runOnLoop(() ->
+                server.store.listKeys(Table.CREATED_ROOMS.createKey()).forEach(this::convertToDataFormat7));
+
+        ApiFixture.runOnLoop(server::restartServer);
+        ApiFixture.awaitScheduledTasks(5);
+        server.awaitBackgroundTasks();
+
+        // A wipe loses this table.
+        ApiFixture.runOnLoop(
+                () -> server.store.listKeys(Table.TRANSACTIONS.createKey()).forEach(server.store::delete));
+        assertThat(users).map(user -> user.createRoom(body)).isEqualTo(roomIds);
+    }
+
+    private void convertToDataFormat7(byte[] creationKey) {
+        ByteReader reader = new ByteReader(creationKey, 1, creationKey.length);
+        reader.readTrustedString();
+        ByteWriter key =
+                Table.TRANSACTIONS.startKey().writeVarint(reader.readVarlong()).writeVarint(0);
+        key.writeString("createRoom").writeString(reader.readTrustedString());
+        server.store.put(key.toByteArray(), server.store.get(creationKey));
+        server.context.store().delete(creationKey);
     }
 
     @ParameterizedTest

@@ -2,7 +2,11 @@ package org.dunmore.weft.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.ErasureScrubber;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomTombstone;
@@ -74,6 +78,34 @@ class RoomDeletionTest {
 
         ApiFixture.Reply second = invitee.get("/sync?since=" + first.getString("next_batch"));
         assertThat(second.body().at("/rooms/leave").has(roomId)).isTrue();
+    }
+
+    @Test
+    void clientGetsTheLeaveOfADeletedRoomBeforeANewInvite() {
+        String roomId = owner.createRoom("{'preset':'public_chat'}");
+        south.pullFrom(north, roomId);
+        invitee.joinRoom(roomId).assertOk();
+        north.pullFrom(south, roomId);
+        String token = invitee.get("/sync").getString("next_batch");
+        String target = "{'user_id':'" + invitee.id + "'}";
+        owner.post("/rooms/" + roomId + "/kick", target).assertOk();
+        south.pullFrom(north, roomId);
+        Room room = south.getRoom(roomId);
+        ApiFixture.runOnLoop(() -> south.rooms.deleteRoom(room));
+        owner.post("/rooms/" + roomId + "/invite", target).assertOk();
+        EventBody invite = north.getRoom(roomId).getEvent(north.getRoom(roomId).getLength() - 1).getBody();
+        ApiFixture.runOnLoop(() -> south.gateway.addInvite(invitee.id, room.getId(), EventId.ZERO, invite));
+
+        List<String> sections = new ArrayList<>();
+        for (int count = 0; count < 3; count++) {
+            ApiFixture.Reply reply = invitee.get("/sync?since=" + token);
+            token = reply.getString("next_batch");
+            Stream.of("invite", "leave")
+                    .filter(section -> reply.body().at("/rooms/" + section).has(roomId))
+                    .forEach(sections::add);
+        }
+
+        assertThat(sections).containsExactly("leave", "invite");
     }
 
     @Test

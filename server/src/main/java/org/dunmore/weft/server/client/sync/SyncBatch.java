@@ -436,6 +436,10 @@ final class SyncBatch {
 
     private void readInvites() {
         registry.updateMemberships(user);
+        // A client that knows of an invite to a deleted room has seen the end of its join.
+        registry.getDeletedMemberships().listUnreadRoomIds(viewer.userId(), since).stream()
+                .filter(roomId -> !since.invites().containsKey(roomId) && reportsInvitesOf(roomId))
+                .forEach(this::closeRoom);
         for (Room room : user.invitedRooms) {
             if (reportsInvitesOf(room.getId())
                     && !room.isMemberHidden(viewer.userId())
@@ -450,9 +454,6 @@ final class SyncBatch {
         }
         if (checkedRoomCount != SyncToken.ALL_ROOMS_KNOWN) {
             checkUserRooms();
-        }
-        for (RoomId roomId : registry.getDeletedMemberships().listUnreadRoomIds(viewer.userId(), since)) {
-            reportInviteOrLeave(roomId);
         }
         response.invites.getEndedRoomIds().stream()
                 .filter(this::reportsInvitesOf)
