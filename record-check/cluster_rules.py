@@ -10,6 +10,7 @@ from checker import Checker
 from cluster import parse_server_index
 from connection import SLIDING_PATH
 from event_graph import LEVELS_TYPE, REDACTION_TYPE, SEAL_TYPE
+from room_model import RoomModel
 
 # The time in which a server must notice that space was freed.
 DISK_RESUME_SECONDS = 5
@@ -44,6 +45,19 @@ def is_refused_by_full_disk(checker: Checker, request: tuple[Any, ...]) -> bool:
             and start_time <= fault["end_time"] + DISK_RESUME_SECONDS
             for fault in checker.record["faults"]
         )
+    )
+
+
+def must_keep_room(model: RoomModel, index: int, has_short_quarantine: bool) -> bool:
+    """
+    Returns whether the server at index has or had a member. After its quarantine, a server deletes a room in which a
+    heal has canceled all its joins (docs/reference/disk-space.md).
+    """
+    return any(
+        event.content.get("membership") == "join"
+        and parse_server_index(event.sender) == index
+        and not (has_short_quarantine and model.is_join_canceled(event))
+        for event in (model.graph.events[event_id] for event_id in model.held)
     )
 
 
@@ -126,19 +140,13 @@ def check_cluster(checker: Checker) -> None:
                             event.sender,
                             event.timestamp / 1000 - checker.record["start_wall"],
                         )
-        joined_servers = {
-            parse_server_index(event.sender)
-            for event_id in model.held
-            for event in [model.graph.events[event_id]]
-            if event.content.get("membership") == "join"
-        }
         # An origin erases an edit only after the erasure of its original.
         erased_ids = {event_id for server in model.servers.values() for event_id in server["erased"]}
         erasable_ids = model.redaction_targets | model.find_edits(erased_ids & model.redaction_targets)
         for index, server in model.servers.items():
             if (
-                index in joined_servers
-                and not server["log"]
+                not server["log"]
+                and must_keep_room(model, index, bool(checker.record["options"]["quarantine_seconds"]))
                 and (index, room_id) not in checker.forgotten
                 and not model.is_abandoned
             ):

@@ -81,6 +81,33 @@ class RoomModel:
     def find_edits(self, event_ids: set[Any]) -> set[str]:
         return {edit_id for edit_id, original_id in self.original_ids.items() if original_id in event_ids}
 
+    def is_join_canceled(self, join: GraphEvent) -> bool:
+        """Returns whether an anchor, who never loses that right, has kicked or banned the user concurrently."""
+        graph = self.graph
+        changes = [
+            event
+            for event_id in self.order
+            if event_id in self.held
+            and (event := graph.events[event_id]).is_accepted
+            and (event.type, event.state_key) == (join.type, join.state_key)
+        ]
+
+        def is_removal(change: GraphEvent) -> bool:
+            earlier = [
+                other for other in changes if other is not change and graph.is_in_past(other.event_id, change.event_id)
+            ]
+            replaced = earlier[-1].content.get("membership") if earlier else None
+            membership = change.content.get("membership")
+            return membership == "ban" or membership == "leave" and replaced in ("invite", "join")
+
+        return any(
+            change.sender.startswith("@anchor")
+            and not graph.is_in_past(change.event_id, join.event_id)
+            and not graph.is_in_past(join.event_id, change.event_id)
+            and is_removal(change)
+            for change in changes
+        )
+
     def is_void(self, event: GraphEvent, seal: GraphEvent) -> bool:
         ignored_id = seal.content.get("ignored_event")
         return (
