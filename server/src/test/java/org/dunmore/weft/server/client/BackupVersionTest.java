@@ -2,7 +2,9 @@ package org.dunmore.weft.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +21,21 @@ class BackupVersionTest {
 
         amal.get(path).assertError(404, "M_NOT_FOUND");
         amal.delete(path + "0", "").assertError(404, "M_NOT_FOUND");
+    }
+
+    @Test
+    void uploadThatIsConcurrentWithTheDeletionLeavesNoKeys() {
+        ApiFixture server = new ApiFixture("a.test");
+        User amal = server.registerUser("amal");
+        String version = amal.post("/room_keys/version", "{'algorithm':'a','auth_data':{}}")
+                .getString("version");
+
+        CompletableFuture<Reply> upload =
+                amal.startRequest("PUT", "/room_keys/keys/!room?version=" + version, TaskBudgetTest.createSessions());
+        amal.delete("/room_keys/version/" + version, "").assertOk();
+
+        assertThat(upload.join().status()).isIn(200, 404);
+        assertThat(server.copyStore().listKeys(Table.BACKUP_KEYS.createKey())).isEmpty();
     }
 
     @Test

@@ -536,6 +536,23 @@ class PushTest {
         assertThat(takeAcceptedId()).isEqualTo(eventId);
     }
 
+    @Test
+    void inviteThatMovesAMemberIsNotPushed() throws InterruptedException {
+        User owner = remoteServer.registerUser("owner");
+        String oldId = owner.createRoom("{'preset':'public_chat'}");
+        server.pullFrom(remoteServer, oldId);
+        bo.joinRoom(oldId).assertOk();
+        remoteServer.pullFrom(server, oldId);
+
+        server.pullFrom(remoteServer, RoomUpgradeTest.upgradeRoom(owner, oldId));
+
+        // The first mention could overtake the invite.
+        for (int index = 0; index < 3; index++) {
+            String mentionId = sendMention(amal);
+            assertThat(takeAcceptedId()).isEqualTo(mentionId);
+        }
+    }
+
     private Reply setPusher(User user, String path, String dataProperties) {
         return user.post(
                 "/pushers/set",

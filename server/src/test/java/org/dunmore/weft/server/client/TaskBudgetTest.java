@@ -100,7 +100,7 @@ class TaskBudgetTest {
         assertThat(stepCount).hasValue(3 * loopCount);
     }
 
-    private static String createSessions() {
+    static String createSessions() {
         return IntStream.range(0, KEYS_PER_REQUEST)
                 .mapToObj("'s%d':{'first_message_index':0,'forwarded_count':0,'session_data':{}}"::formatted)
                 .collect(joining(",", "{'sessions':{", "}}"));

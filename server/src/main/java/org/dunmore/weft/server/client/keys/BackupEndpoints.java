@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.Identifiers;
@@ -47,6 +49,9 @@ final class BackupEndpoints {
     private final ServerContext context;
     private final ReplicatedTable versions;
     private final BackupKeys keys;
+
+    /** The backups whose deletion is running. */
+    private final Set<Backup> deletingBackups = new HashSet<>();
 
     BackupEndpoints(ServerContext context) {
         this.context = context;
@@ -109,7 +114,8 @@ final class BackupEndpoints {
             return CompletableFuture.completedFuture(Response.EMPTY_OBJECT);
         }
         Backup backup = getBackup(session, version);
-        return keys.deleteKeys(backup, List.of()).thenApply(_ -> {
+        deletingBackups.add(backup);
+        return keys.deleteKeys(backup, List.of()).whenComplete((_, _) -> deletingBackups.remove(backup)).thenApply(_ -> {
             ObjectNode row = JsonFields.createObject();
             Stream.concat(Stream.of(version), listDeletedVersions(backup.userId()).stream())
                     .limit(MAX_VERSIONS_PER_USER)
@@ -158,9 +164,17 @@ final class BackupEndpoints {
                 .thenCompose(_ -> SlicedLoop.runActions(
                         context,
                         keysByPath.entrySet(),
-                        entry -> keys.mergeKey(backup, entry.getKey(), entry.getValue())))
+                        entry -> putKey(backup, entry.getKey(), entry.getValue())))
                 .thenCompose(_ -> renderSummary(backup))
                 .thenApply(Response::fromJson);
+    }
+
+    /** An upload runs in slices, and no request could delete a key that it stores after the deletion of its backup. */
+    private void putKey(Backup backup, List<String> sessionPath, JsonNode key) {
+        if (deletingBackups.contains(backup) || versions.findLocal(backup.userId(), backup.version()) == null) {
+            throw MatrixException.createNotFoundError("version " + backup.version() + " was deleted during the request");
+        }
+        keys.mergeKey(backup, sessionPath, key);
     }
 
     private CompletableFuture<Void> requireSpace(Session session, int addedCount) {

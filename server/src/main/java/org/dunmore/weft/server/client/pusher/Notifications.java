@@ -23,6 +23,7 @@ import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.render.TimelineServices;
 import org.dunmore.weft.server.client.unread.MessageIndex;
 import org.dunmore.weft.server.client.unread.ReadCheck;
+import org.dunmore.weft.server.client.room.PendingMoves;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -57,7 +58,8 @@ record Notifications(ServerContext context, TimelineServices timeline, Function<
     ObjectNode renderRequest(Pusher pusher, RoomId roomId, EventId eventId, boolean fetchesContent) {
         PushEvent event =
                 findEvent(pusher.userId(), roomId, eventId, fetchesContent ? ShownEvent::body : ShownEvent::localBody);
-        if (event == null) {
+        // The server accepts such an invite itself, and only then copies the user's rules for the room.
+        if (event == null || PendingMoves.isMoveInvite(event.json().path("content"))) {
             return null;
         }
         PushActions actions = timeline.userData()

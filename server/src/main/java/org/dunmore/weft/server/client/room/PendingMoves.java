@@ -9,6 +9,8 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.Declines;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Derives from the rooms whether a user has yet to be moved to a replacement, so that no data loss repeats a move. */
 public record PendingMoves(KeyValueStore store) {
@@ -17,6 +19,13 @@ public record PendingMoves(KeyValueStore store) {
         return RoomAccess.isJoined(room, userId)
                 && !hasAnswered(successor, userId)
                 && findInviteMark(successor, userId) != null;
+    }
+
+    /** Returns whether {@code content} claims to be that of an invite with which an upgrade moves a joined member. */
+    public static boolean isMoveInvite(JsonNode content) {
+        return Membership.parse(content.path("membership").stringValue("")) == Membership.INVITE
+                && content.path(CopyMark.PROPERTY) instanceof ObjectNode mark
+                && !new CopyMark(mark).isPendingInvite();
     }
 
     /** Returns whether {@code userId} has ever joined or left {@code successor}, declined an invite to it, or been removed by a user. */
