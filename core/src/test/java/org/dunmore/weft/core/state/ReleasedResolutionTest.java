@@ -10,6 +10,7 @@ import org.dunmore.weft.core.event.Event;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The released room versions must give the verdicts and states that their release recorded, however the work is divided. */
 class ReleasedResolutionTest {
@@ -31,16 +32,8 @@ class ReleasedResolutionTest {
         TestRoom room = TestRoom.createPublicRoom(version, Event.CURRENT_FORMAT);
         room.graph.caches.setCoroutineFactory(TestCoroutine::new);
         int base = room.frontier;
-        int[] sides = new int[2];
-        for (int side = 0; side < sides.length; side++) {
-            room.frontier = base;
-            for (int index = 0; index < 10_000; index++) {
-                String userId = "@user" + index % 100 + ":east";
-                room.setMembership(userId, userId, "join");
-                sides[side] = room.setMembership(TestRoom.CREATOR, userId, "leave");
-            }
-        }
-        int frontier = room.mergeBranches(sides);
+        int frontier = room.mergeBranches(
+                appendKicks(room, base, 10_000), appendKicks(room, base, 10_000));
 
         int sliceCount = 0;
         for (boolean isDone = false; !isDone; sliceCount++) {
@@ -53,6 +46,38 @@ class ReleasedResolutionTest {
         long endWork = room.graph.getWorkCount();
         assertThat(room.getState().size()).isEqualTo(103);
         assertThat(room.graph.getWorkCount()).isEqualTo(endWork);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MATRIX_12", "WEFT_1"})
+    @ExpectedToFail(value = "each pack replays all state events since the split", withExceptions = AssertionError.class)
+    void workOfAHealIsLinearInItsStateEvents(RoomVersion version) {
+        assertThat(measureHealWork(version, 32)).isLessThan(2 * 4 * measureHealWork(version, 8));
+    }
+
+    /** Returns the work of resolving one side with the other after each of that side's {@code packCount} packs. */
+    private static long measureHealWork(RoomVersion version, int packCount) {
+        int kicksPerPack = 100;
+        TestRoom room = TestRoom.createPublicRoom(version, Event.CURRENT_FORMAT);
+        int remoteSide = room.frontier;
+        int localSide = appendKicks(room, remoteSide, packCount * kicksPerPack);
+        long startWork = room.graph.getWorkCount();
+        for (int count = 0; count < packCount; count++) {
+            remoteSide = appendKicks(room, remoteSide, kicksPerPack);
+            room.graph.getState(room.mergeBranches(localSide, remoteSide));
+        }
+        return room.graph.getWorkCount() - startWork;
+    }
+
+    /** Appends {@code count} joins and kicks to {@code frontier}, and returns the frontier after them. */
+    private static int appendKicks(TestRoom room, int frontier, int count) {
+        room.frontier = frontier;
+        for (int index = 0; index < count; index++) {
+            String userId = "@user" + index % 100 + ":east";
+            room.setMembership(userId, userId, "join");
+            room.setMembership(TestRoom.CREATOR, userId, "leave");
+        }
+        return room.frontier;
     }
 
     /** Pauses the resolution of a frontier with uncommitted events, and then removes those. */

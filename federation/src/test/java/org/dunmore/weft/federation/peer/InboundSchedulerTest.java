@@ -7,6 +7,7 @@ import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both queues always have work. */
 class InboundSchedulerTest implements TimeSource {
@@ -27,6 +28,21 @@ class InboundSchedulerTest implements TimeSource {
 
         assertThat(100 * gap.totalMillis / now).isBetween(49L, 50L);
         assertThat(100 * live.totalMillis / now).isBetween(24L, 25L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "input takes three times as long as the loop's other work", withExceptions = AssertionError.class)
+    void inputDelaysAConfirmationByAtMost50MillisecondsOnAnOverloadedMachine() {
+        scheduler.setSendIntervalMillis(500);
+        var _ = new BusyWorker(inbound.liveQueue, 25);
+        var _ = new BusyWorker(inbound.gapQueue, 25);
+        inbound.runTurns();
+        now += 200;
+        long requestMillis = now;
+
+        inbound.runTurns();
+
+        assertThat(now - requestMillis).isLessThanOrEqualTo(50);
     }
 
     @Test

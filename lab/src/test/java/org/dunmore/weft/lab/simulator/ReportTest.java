@@ -278,6 +278,19 @@ class ReportTest {
     }
 
     @Test
+    @ExpectedToFail(value = "user lists cross a WAN at 75 bytes a second", withExceptions = AssertionError.class)
+    void newServerFindsAllUsersByNameWithinTenMinutes() {
+        ReportFixture fixture = new ReportFixture(1, 4, 1);
+        fixture.startServers();
+        SimulatedServer observer = fixture.servers.getLast();
+
+        fixture.listOthers(List.of(observer)).forEach(server -> publishUsers(server, fixture.createUsers(10_000)));
+        fixture.simulation.runFor(IDLE_MILLIS);
+
+        assertThat(getNamesByUserId(observer).size()).isGreaterThanOrEqualTo(30_000);
+    }
+
+    @Test
     void userListsWaitForAGapWhileStatusReportsPass() {
         ReportFixture fixture = new ReportFixture(1, 2, 1);
         Simulation simulation = fixture.simulation;
