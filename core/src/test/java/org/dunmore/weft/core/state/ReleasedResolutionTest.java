@@ -7,6 +7,7 @@ import java.util.function.ObjIntConsumer;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.event.Event;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -32,8 +33,7 @@ class ReleasedResolutionTest {
         TestRoom room = TestRoom.createPublicRoom(version, Event.CURRENT_FORMAT);
         room.graph.caches.setCoroutineFactory(TestCoroutine::new);
         int base = room.frontier;
-        int frontier = room.mergeBranches(
-                appendKicks(room, base, 10_000), appendKicks(room, base, 10_000));
+        int frontier = room.mergeBranches(appendKicks(room, base, 10_000), appendKicks(room, base, 10_000));
 
         int sliceCount = 0;
         for (boolean isDone = false; !isDone; sliceCount++) {
@@ -48,10 +48,19 @@ class ReleasedResolutionTest {
         assertThat(room.graph.getWorkCount()).isEqualTo(endWork);
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"MATRIX_12", "WEFT_1"})
+    @Test
     @ExpectedToFail(value = "each pack replays all state events since the split", withExceptions = AssertionError.class)
-    void workOfAHealIsLinearInItsStateEvents(RoomVersion version) {
+    void healOfVersion12IsLinearInItsStateEvents() {
+        assertLinearHeal(RoomVersion.MATRIX_12);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each pack replays all state events since the split", withExceptions = AssertionError.class)
+    void healOfARankedRoomIsLinearInItsStateEvents() {
+        assertLinearHeal(RoomVersion.WEFT_1);
+    }
+
+    private static void assertLinearHeal(RoomVersion version) {
         assertThat(measureHealWork(version, 32)).isLessThan(2 * 4 * measureHealWork(version, 8));
     }
 

@@ -115,7 +115,9 @@ final class QueueLink {
         minRoundTripMillis = Math.min(minRoundTripMillis, roundTripMillis);
         boolean wasQueued = roundTripMillis > minRoundTripMillis + minRoundTripMillis / 4 + MAX_JITTER_MILLIS;
         saturatedWindowBytes = Math.clamp(
-                (long) saturatedWindowBytes + (wasQueued ? -message.byteCount : message.byteCount), 0, MAX_WINDOW_BYTES);
+                (long) saturatedWindowBytes + (wasQueued ? -message.byteCount : message.byteCount),
+                0,
+                MAX_WINDOW_BYTES);
     }
 
     /** A destination that has lost the predecessor of the first batch accepts its own receipt instead. */
@@ -136,7 +138,8 @@ final class QueueLink {
     }
 
     private void sendMessage(MailboxMessage message, int byteCount) {
-        unansweredMessages.add(new SentMessage(byteCount, queue.context.getScheduler().getNow()));
+        unansweredMessages.add(
+                new SentMessage(byteCount, queue.context.getScheduler().getNow()));
         unansweredBytes += byteCount;
         connection.sendMessage(new Message.Mailbox(message));
     }

@@ -31,7 +31,9 @@ class InboundSchedulerTest implements TimeSource {
     }
 
     @Test
-    @ExpectedToFail(value = "input takes three times as long as the loop's other work", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "input takes three times as long as the loop's other work",
+            withExceptions = AssertionError.class)
     void inputDelaysAConfirmationByAtMost50MillisecondsOnAnOverloadedMachine() {
         scheduler.setSendIntervalMillis(500);
         var _ = new BusyWorker(inbound.liveQueue, 25);

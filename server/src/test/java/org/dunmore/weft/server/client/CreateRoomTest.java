@@ -36,8 +36,8 @@ class CreateRoomTest {
         List<User> users = List.of(amal, server.registerUser("bo"));
         List<String> roomIds = users.stream().map(user -> user.createRoom(body)).toList();
         amal.sendText(roomIds.getFirst(), "text").assertOk();
-        ApiFixture.runOnLoop(() ->
-                server.store.listKeys(Table.CREATED_ROOMS.createKey()).forEach(this::convertToDataFormat7));
+        ApiFixture.runOnLoop(
+                () -> server.store.listKeys(Table.CREATED_ROOMS.createKey()).forEach(this::convertToDataFormat7));
 
         ApiFixture.runOnLoop(server::restartServer);
         ApiFixture.awaitScheduledTasks(5);

@@ -93,7 +93,9 @@ class RoomDeletionTest {
         Room room = south.getRoom(roomId);
         ApiFixture.runOnLoop(() -> south.rooms.deleteRoom(room));
         owner.post("/rooms/" + roomId + "/invite", target).assertOk();
-        EventBody invite = north.getRoom(roomId).getEvent(north.getRoom(roomId).getLength() - 1).getBody();
+        EventBody invite = north.getRoom(roomId)
+                .getEvent(north.getRoom(roomId).getLength() - 1)
+                .getBody();
         ApiFixture.runOnLoop(() -> south.gateway.addInvite(invitee.id, room.getId(), EventId.ZERO, invite));
 
         List<String> sections = new ArrayList<>();

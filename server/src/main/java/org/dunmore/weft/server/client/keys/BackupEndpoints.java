@@ -115,15 +115,17 @@ final class BackupEndpoints {
         }
         Backup backup = getBackup(session, version);
         deletingBackups.add(backup);
-        return keys.deleteKeys(backup, List.of()).whenComplete((_, _) -> deletingBackups.remove(backup)).thenApply(_ -> {
-            ObjectNode row = JsonFields.createObject();
-            Stream.concat(Stream.of(version), listDeletedVersions(backup.userId()).stream())
-                    .limit(MAX_VERSIONS_PER_USER)
-                    .forEach(row.putArray(VERSION)::add);
-            versions.put(row, DELETED_KEY, backup.userId());
-            versions.delete(backup.userId(), backup.version());
-            return Response.EMPTY_OBJECT;
-        });
+        return keys.deleteKeys(backup, List.of())
+                .whenComplete((_, _) -> deletingBackups.remove(backup))
+                .thenApply(_ -> {
+                    ObjectNode row = JsonFields.createObject();
+                    Stream.concat(Stream.of(version), listDeletedVersions(backup.userId()).stream())
+                            .limit(MAX_VERSIONS_PER_USER)
+                            .forEach(row.putArray(VERSION)::add);
+                    versions.put(row, DELETED_KEY, backup.userId());
+                    versions.delete(backup.userId(), backup.version());
+                    return Response.EMPTY_OBJECT;
+                });
     }
 
     /** Returns the versions that the user has deleted last, whose deletion a client may repeat. */
@@ -162,9 +164,7 @@ final class BackupEndpoints {
         collectKeys(parsePath(request), JsonFields.parseBody(request), keysByPath);
         return requireSpace(session, keysByPath.size())
                 .thenCompose(_ -> SlicedLoop.runActions(
-                        context,
-                        keysByPath.entrySet(),
-                        entry -> putKey(backup, entry.getKey(), entry.getValue())))
+                        context, keysByPath.entrySet(), entry -> putKey(backup, entry.getKey(), entry.getValue())))
                 .thenCompose(_ -> renderSummary(backup))
                 .thenApply(Response::fromJson);
     }
@@ -172,7 +172,8 @@ final class BackupEndpoints {
     /** An upload runs in slices, and no request could delete a key that it stores after the deletion of its backup. */
     private void putKey(Backup backup, List<String> sessionPath, JsonNode key) {
         if (deletingBackups.contains(backup) || versions.findLocal(backup.userId(), backup.version()) == null) {
-            throw MatrixException.createNotFoundError("version " + backup.version() + " was deleted during the request");
+            throw MatrixException.createNotFoundError(
+                    "version " + backup.version() + " was deleted during the request");
         }
         keys.mergeKey(backup, sessionPath, key);
     }

@@ -104,7 +104,9 @@ public final class Transactions {
     String findCreatedRoomId(Session session, String transactionId) {
         byte[] value = store.get(createCreationKey(session.userId(), session.deviceNumber(), transactionId));
         if (value == null) {
-            value = store.get(startLegacyCreationKey(session.deviceNumber()).writeString(transactionId).toByteArray());
+            value = store.get(startLegacyCreationKey(session.deviceNumber())
+                    .writeString(transactionId)
+                    .toByteArray());
         }
         return value == null ? null : new ByteReader(value).readTrustedString();
     }
@@ -137,7 +139,8 @@ public final class Transactions {
         return findNextKey(
                 hasPrefix(key, prefix)
                         ? Arrays.copyOf(key, key.length + 1)
-                        : KeyValueStore.createEndKey(startDeviceKey(deviceNumber).toByteArray()));
+                        : KeyValueStore.createEndKey(
+                                startDeviceKey(deviceNumber).toByteArray()));
     }
 
     private void moveLegacyCreation(RoomRegistry rooms, byte[] key) {
