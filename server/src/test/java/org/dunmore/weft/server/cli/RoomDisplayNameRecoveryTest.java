@@ -26,6 +26,13 @@ class RoomDisplayNameRecoveryTest extends FederationFixture {
 
         federation.stopServer("north");
         federation.startServer("north");
+        String localId = TrainingRun.createRoom(alice, ROOM_NAME);
+        alice.sendRequest(
+                "PUT", memberPath.replace(roomId, localId), Map.of("membership", "join", "displayname", "Upgrader"));
+        String successorId = alice.sendRequest(
+                        "POST", "/rooms/" + localId + "/upgrade", Map.of("new_version", "org.dunmore.weft.3"))
+                .path("replacement_room")
+                .asString();
         federation.startServer("south");
         waitUntil(() -> !federation
                 .createAdminClient("north")
@@ -36,5 +43,9 @@ class RoomDisplayNameRecoveryTest extends FederationFixture {
         Thread.sleep(3000);
 
         assertThat(alice.get(memberPath).path("displayname").asString()).isEqualTo("Pseudonym");
+        assertThat(alice.get(memberPath.replace(roomId, successorId))
+                        .path("displayname")
+                        .asString())
+                .isEqualTo("Upgrader");
     }
 }

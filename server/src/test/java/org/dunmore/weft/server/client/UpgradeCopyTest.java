@@ -98,6 +98,20 @@ class UpgradeCopyTest extends UpgradeFixture {
         awaitLevel(newId, moderator, "-1");
         federation.awaitQuiescence();
         awaitValue(newId, EventTypes.ENCRYPTION, "/algorithm", "m.megolm.v1.aes-sha2");
+        awaitValue(upgradeRoom(creator, newId), EventTypes.ENCRYPTION, "/algorithm", "m.megolm.v1.aes-sha2");
+    }
+
+    @Test
+    void reasonOfAnAcceptedInviteIsNotCopied() {
+        creator.post("/rooms/" + roomId + "/invite", "{'user_id':'%s','reason':'secret'}".formatted(guest.id))
+                .assertOk();
+        federation.exchangeEvents();
+        guest.joinRoom(roomId).assertOk();
+        federation.splitOff(east);
+        String newId = upgradeRoom(creator, roomId);
+
+        awaitMembership(newId, guest, "invite");
+        assertThat(readValue(newId, "m.room.member/" + guest.id, "/reason")).isEmpty();
     }
 
     private void enableEncryption() {

@@ -46,11 +46,15 @@ record CopyContent(ObjectNode complete, ObjectNode permitted, Set<String> unveri
         return omitUnverifiedFiles(context, original, content.without(CopyMark.PROPERTY));
     }
 
+    /** @param isJoined whether {@code original} is an accepted invite. That is no longer state, so later members may not read its reason */
     static CopyContent createForMember(
-            ServerContext context, UpgradeLinks links, StateWrite original, Membership membership) {
+            ServerContext context, UpgradeLinks links, StateWrite original, Membership membership, boolean isJoined) {
         ObjectNode content = membership == original.event().getMembership()
                 ? links.readContent(original.room(), original.event()).retain("reason", "is_direct")
                 : JsonFields.createObject();
+        if (isJoined) {
+            content.remove("reason");
+        }
         return omitUnverifiedFiles(context, original, content.put("membership", membership.getJsonValue()));
     }
 

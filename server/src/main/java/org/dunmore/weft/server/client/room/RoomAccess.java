@@ -46,6 +46,11 @@ public final class RoomAccess {
         ownMembershipListener = listener;
     }
 
+    /** Passes a new room's first join to that callback, if it has a name that its user has chosen for the room. */
+    void reportInitialJoin(Room room) {
+        ownMembershipListener.accept(room, room.getEvent(1));
+    }
+
     public static RoomId parseRoomId(Request request) {
         return request.parsePathParameter("roomId", RoomId::parse);
     }

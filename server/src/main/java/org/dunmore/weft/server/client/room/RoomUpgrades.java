@@ -321,6 +321,7 @@ public final class RoomUpgrades {
                 RoomAccess.createBody(userId, EventTypes.POWER_LEVELS, "", levels));
         RoomPlan.requireAuthorized(events);
         Room successor = CreateRoomEndpoint.storeRoom(context, services.memberships(), events);
+        services.rooms().reportInitialJoin(successor);
         StateWrite root = new StateWrite(room, room.getStateGraph().getEvent(0));
         deferredUsers
                 .propertyStream()

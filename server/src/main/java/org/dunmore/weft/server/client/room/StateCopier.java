@@ -112,7 +112,9 @@ final class StateCopier {
         StateWrite winner = result.winner();
         if (key.type().equals(EventTypes.ENCRYPTION) && !hasAlgorithm(winner)) {
             // Clients never leave encryption, and cannot send without an algorithm.
-            winner = current == null ? winner : hasAlgorithm(current) ? null : findEncryption(key);
+            winner = current != null
+                    ? (hasAlgorithm(current) ? null : findEncryption(key))
+                    : winner != null ? winner : findSnapshotEvent(key);
             if (winner == null) {
                 return KeyChange.NONE;
             }
@@ -164,6 +166,13 @@ final class StateCopier {
                 original.event().getId(),
                 senderId,
                 senderId == null);
+    }
+
+    /** Returns the event that the upgrade saw for {@code key}, even if it is a copy whose original is canceled. */
+    private @Nullable StateWrite findSnapshotEvent(WriteIndex.Key key) {
+        StateEvent event =
+                predecessor.getState(graph.getTarget().predecessorFrontier()).get(key.type(), key.stateKey());
+        return event == null ? null : new StateWrite(predecessor, event);
     }
 
     private static boolean hasAlgorithm(@Nullable StateWrite write) {
@@ -219,7 +228,8 @@ final class StateCopier {
             restrictions = presenceWinner != null && presenceWinner.admitsUser() ? listUnseenRemovals(key) : List.of();
             isNeeded = (!isAdmitted || !restrictions.isEmpty()) && !isDeclined(key, admission);
         }
-        CopyContent content = CopyContent.createForMember(context, links, original, membership);
+        boolean isJoined = membership == Membership.INVITE && presenceWinner != null && presenceWinner.admitsUser();
+        CopyContent content = CopyContent.createForMember(context, links, original, membership, isJoined);
         KeyChange change = createKeyChange(
                 key,
                 current,
@@ -232,9 +242,7 @@ final class StateCopier {
                                 && current.isCopyOf(original)
                                 && !Declines.isDeclined(context.store(), current.event())
                                 && isOutdated(current, original, content)));
-        if (change.copy != null
-                && membership == Membership.INVITE
-                && (presenceWinner == null || !presenceWinner.admitsUser())) {
+        if (change.copy != null && membership == Membership.INVITE && !isJoined) {
             new CopyMark(change.copy.content.withObjectProperty(CopyMark.PROPERTY)).setPendingInvite();
         }
         return change;
