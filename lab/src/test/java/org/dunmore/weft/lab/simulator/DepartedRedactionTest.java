@@ -12,6 +12,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server without a joined user hides redacted events during their quarantine. */
 class DepartedRedactionTest {
@@ -96,6 +97,22 @@ class DepartedRedactionTest {
         simulation.runFor(5000);
         simulation.awaitResult(fixture.getUser(DEPARTED).joinRoom(fixture.roomId()));
         fixture.awaitConvergence(CREATOR, MODERATOR, AUTHOR, DEPARTED);
+        assertThat(isShown(targetId)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a departed server believes only the top level of its last state",
+            withExceptions = AssertionError.class)
+    void eventIsHiddenAfterTheCreatorHasLeftToo() {
+        setLevels(CREATOR, 50);
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        leaveRoom();
+        fixture.awaitEvent(MODERATOR, fixture.setMembership(CREATOR, CREATOR, "leave"));
+
+        fixture.redactEvent(MODERATOR, targetId);
+        simulation.runFor(120_000);
+
         assertThat(isShown(targetId)).isFalse();
     }
 
