@@ -125,6 +125,11 @@ public final class LockedLogs {
         }
     }
 
+    /** See {@link PreviousLogs#isReturning}. */
+    boolean isReturning() {
+        return previousLogs.isReturning();
+    }
+
     boolean mayReopenLog() {
         return replacedLogId != null;
     }

@@ -460,8 +460,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 && !uploadBudget.areUploadsReturning()
                 && replicas.values().stream()
                         .filter(replica -> roster.containsPeer(replica.peer))
-                        .allMatch(replica ->
-                                replica.hasReturnedUploads() || completeness.isAbandoned(replica.peer.getName()));
+                        .noneMatch(this::mayHoldFurtherUploads);
+    }
+
+    private boolean mayHoldFurtherUploads(Replica replica) {
+        return !replica.hasReturnedUploads() && !completeness.isAbandoned(replica.peer.getName());
     }
 
     private boolean areReplicasSyncedSince(long millis) {
@@ -528,6 +531,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             replicas.values().stream()
                     .filter(replica -> !replica.isSelected()
                             && roster.containsPeer(replica.peer)
+                            && !(lockedLogs.isReturning() && mayHoldFurtherUploads(replica))
                             && (!replica.hasWork() || replica.peer.isUnreachable() || replica.hasFailed()))
                     .forEach(replica -> roster.removeName(replica.peer.getName()));
         }

@@ -12,14 +12,15 @@ import org.junit.jupiter.api.Test;
 class ReplacedLogTest {
     private static final int CHUNK_COUNT = 100;
 
-    private final Simulation simulation = new Simulation(1, 3);
+    private final Simulation simulation = new Simulation(1, 6);
     private final SimulatedServer server = simulation.getServer(2);
     private final LogOwner owner = new LogOwner(simulation, server);
 
     @BeforeEach
     void replicateUploads() {
         simulation.enableServerLogs();
-        simulation.startServers();
+        simulation.selectServers(0, 1, 2).forEach(SimulatedServer::start);
+        simulation.runFor(2000);
         simulation.runFor(10_000);
         owner.putRows(0, 1, "first");
         simulation.runFor(30_000);
@@ -50,6 +51,24 @@ class ReplacedLogTest {
         assertThat(countChunks()).isLessThan(CHUNK_COUNT);
 
         replaceKeyAfterSync();
+
+        assertOldLogReturnsAllChunks();
+    }
+
+    @Test
+    void newKeyAfterTheReplacementOfAReplicaWithUnreturnedUploadsKeepsTheOldLog() {
+        owner.restartServer(SimulatedServer::wipeDisk);
+        simulation.runUntil(
+                () -> server.getNode().getRecovery().findLossId() == null, 60_000, () -> "the recovery continues");
+        simulation.selectServers(0, 1).forEach(SimulatedServer::kill);
+        simulation.getNetwork().addLink(List.of(server), simulation.selectServers(3, 4, 5), 256_000, 100, 0);
+        simulation.selectServers(3, 4, 5).forEach(SimulatedServer::start);
+        simulation.runFor(1_800_000);
+        assertThat(countChunks()).isLessThan(CHUNK_COUNT);
+
+        replaceKeyAfterSync();
+        simulation.runFor(60_000);
+        simulation.selectServers(0, 1).forEach(SimulatedServer::start);
 
         assertOldLogReturnsAllChunks();
     }
