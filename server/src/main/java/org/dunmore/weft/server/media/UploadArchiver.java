@@ -34,7 +34,7 @@ final class UploadArchiver {
     /** A slice of the sweep looks up each chunk of its files, so it ends after this many bytes. */
     private static final long SLICE_BYTES = 16L << 20;
 
-    /** While a user at another site downloads a file, one block is copied in this time. */
+    /** While a user at another site downloads a file, the bytes of about one block are copied in this time. */
     private static final long YIELDING_INTERVAL_MILLIS = 30_000;
 
     /** A file, and the offset below which the log has all its chunks. */
@@ -60,7 +60,8 @@ final class UploadArchiver {
     /** The uploads of this run, which precede the backlog. Users take turns, each with the latest first. */
     private final SequencedMap<String, ArrayDeque<Cursor>> newUploadsByUser = new LinkedHashMap<>();
 
-    private long lastCopyMillis;
+    private long intervalStartMillis;
+    private long intervalByteCount;
     private int unarchivedCount;
     private long stepDelayMillis = IDLE_INTERVAL_MILLIS;
 
@@ -183,11 +184,15 @@ final class UploadArchiver {
             return evictedId == null ? completedFuture(false) : evictUpload(evictedId);
         }
         long now = context.time().getMonotonicMillis();
+        if (now - intervalStartMillis >= YIELDING_INTERVAL_MILLIS) {
+            intervalStartMillis = now;
+            intervalByteCount = 0;
+        }
         if (unarchivedCount == 0) {
             newUploadsByUser.clear();
         } else if (context.commitGate().isStorageAvailable()
                 && budget.mayAppend()
-                && !(service.isServingOtherSite() && now - lastCopyMillis < YIELDING_INTERVAL_MILLIS)) {
+                && !(service.isServingOtherSite() && intervalByteCount >= MediaManifest.BLOCK_BYTES)) {
             for (int index = 0; index < SLICE_ENTRY_COUNT; index++) {
                 Cursor cursor = selectCursor();
                 if (cursor == null) {
@@ -197,7 +202,6 @@ final class UploadArchiver {
                 if (entry == null) {
                     setUnarchived(cursor.id, false);
                 } else if (hasSpace(entry, cursor)) {
-                    lastCopyMillis = now;
                     return copyBlock(entry, cursor);
                 }
                 skipFile(cursor);
@@ -290,6 +294,7 @@ final class UploadArchiver {
             }
             archive.putBlock(header, offset, block);
             budget.recordAppend(block.length);
+            intervalByteCount += block.length;
             if (offset + block.length >= header.manifest().length()) {
                 skipFile(cursor);
                 reviewUpload(cursor.id);

@@ -270,6 +270,28 @@ class FileRightByIdTest extends FederationFixture {
         waitUntil(() -> Files.notExists(copy));
     }
 
+    @Test
+    void smallUploadsEnterTheServerLogWhileAnotherSiteFetchesFiles() throws Exception {
+        JsonClient bob = addSouth();
+        for (String name : List.of("north", "south")) {
+            federation.stopServer(name);
+            federation.editConfig(name, "[federation]", "[federation]\nsite = \"" + name + '"');
+            federation.startServer(name);
+        }
+        JsonClient admin = federation.createAdminClient("north");
+
+        int archivedCount = 0;
+        for (int uploadCount = 1; uploadCount <= 100 && archivedCount < 10; uploadCount++) {
+            String uri = uploadFile(alice, CONTENT);
+            waitUntil(() -> assertDoesNotThrow(() -> downloadFile(bob, uri)).statusCode() == 200);
+            Thread.sleep(500);
+            archivedCount = uploadCount
+                    - admin.get("/status").at("/server_log/unarchived_uploads").asInt();
+        }
+
+        assertThat(archivedCount).isGreaterThanOrEqualTo(10);
+    }
+
     /** A server of release 0.4.0 asks for no file by its ID, and neither does this release if the URI names itself. */
     @Test
     @ExpectedToFail(value = "no event cites an app's encrypted attachment", withExceptions = AssertionError.class)
