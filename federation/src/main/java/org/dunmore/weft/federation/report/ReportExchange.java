@@ -124,7 +124,9 @@ public final class ReportExchange {
             parentsOutdated = false;
             updateParents();
         }
-        publisher.publishStatus(streamActiveLinks().map(link -> link.connection.getPeer()));
+        publisher.publishStatus(links.values().stream()
+                .filter(link -> link.isListed(scheduler.getNow()))
+                .map(link -> link.connection.getPeer()));
         users.publishChanges();
         distributeChanges();
         // The first link gets the contested requests and tokens, so a random one goes first.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Report;
 import org.dunmore.weft.federation.wire.ReportMessage;
@@ -16,6 +17,9 @@ final class ReportLink {
     /** During a heal, a link takes one step in this time, and only for status reports. */
     private static final long HEAL_STEP_MILLIS = 20_000;
 
+    /** The time for which a link stays in the status report after it was last active, if its connection stays open. */
+    private static final long LISTING_GRACE_MILLIS = 60_000;
+
     private record Channel(ReportSender sender, ReportFetcher fetcher) {}
 
     final Connection connection;
@@ -24,6 +28,7 @@ final class ReportLink {
 
     private final Map<Report.Kind, Channel> channels = new EnumMap<>(Report.Kind.class);
     private long lastStepMillis;
+    private long listingEndMillis = Scheduler.DISTANT_PAST;
 
     ReportLink(Connection connection, List<ReportTopic> topics, long now) {
         this.connection = connection;
@@ -35,6 +40,11 @@ final class ReportLink {
 
     boolean isActive() {
         return selectedBySelf || selectedByPeer;
+    }
+
+    /** A replaced link stays listed, because the report that removes it could overtake the two that add its successor. */
+    boolean isListed(long now) {
+        return isActive() || now < listingEndMillis;
     }
 
     ReportSender getSender(Report.Kind kind) {
@@ -54,6 +64,7 @@ final class ReportLink {
 
     /** Takes a step unless the last one is younger than {@code minIntervalMillis}, or this link must yield. */
     void runStep(long now, long minIntervalMillis, boolean isHealing) {
+        listingEndMillis = now + LISTING_GRACE_MILLIS;
         Peer peer = connection.getPeer();
         boolean yields =
                 isHealing || (peer.isOverWan() && (peer.isPathSaturated() || connection.getBatchIntervalMillis() > 0));
