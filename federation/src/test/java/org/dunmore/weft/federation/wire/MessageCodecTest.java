@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.Decline;
@@ -55,6 +56,9 @@ import org.dunmore.weft.federation.wire.Message.Unsubscribe;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
+    private static final int ARCHIVE_RESULT_TYPE = 224;
+    private static final int UNAVAILABLE_OUTCOME = 4;
+
     private final Random random = new Random(1);
     private final EventId id = WireSamples.drawId(random);
     private final RoomId room = new RoomId(WireSamples.drawId(random));
@@ -69,6 +73,7 @@ class MessageCodecTest {
             new Message.Busy(3, 70_000),
             new DirectoryDigest(-5, 400),
             new DirectorySummary(List.of(1L, -1L)),
+            new DirectorySummary(List.of(1L), true),
             new DirectoryRecords(List.of(bytes)),
             new Message.RoomDigests(
                     random.ints(Message.RoomDigests.BUCKET_COUNT).boxed().toList()),
@@ -142,6 +147,12 @@ class MessageCodecTest {
             new Message.Media(new MediaMessage.RemovalQuery(3, room, "east.test", 4)),
             new Message.Media(new MediaMessage.PathQuery(4, file, 32)),
             new Message.Media(new MediaMessage.Reply(2, MediaMessage.Status.PENDING, 9, bytes)),
+            new Message.Media(new MediaMessage.GrantRevocation(5, file.mediaId())),
+            new Message.Archive(1, new ArchiveMessage.StoreChunk(bytes, bytes)),
+            new Message.Archive(2, new ArchiveMessage.FetchChunk(bytes)),
+            new Message.Archive(3, new ArchiveMessage.CheckChunks(List.of(bytes))),
+            new Message.Archive(4, new ArchiveMessage.FetchContents(room, List.of(id))),
+            new Message.Archive(300, new ArchiveMessage.Result(ArchiveMessage.Outcome.OK, bytes)),
             new Message.Relay(new RelayMessage.Register()),
             new Message.Relay(new RelayMessage.Watch("east.test")),
             new Message.Relay(new RelayMessage.Unwatch("east.test")),
@@ -191,18 +202,6 @@ class MessageCodecTest {
     }
 
     @Test
-    void roundTripsAGrantRevocation() {
-        Message message = new Message.Media(new MediaMessage.GrantRevocation(5, file.mediaId()));
-        assertThat(MessageCodec.decode(MessageCodec.encode(message))).isEqualTo(message);
-    }
-
-    @Test
-    void roundTripsALimitedSummary() {
-        Message message = new DirectorySummary(List.of(1L), true);
-        assertThat(MessageCodec.decode(MessageCodec.encode(message))).isEqualTo(message);
-    }
-
-    @Test
     void skipsMessagesAndFieldsOfLaterVersions() {
         assertThat(MessageCodec.decode(new byte[] {(byte) 250, 1, 2, 3})).isEqualTo(new Unknown(250));
         for (Message message : messages) {
@@ -223,9 +222,28 @@ class MessageCodecTest {
     @FuzzTest(maxDuration = "1m")
     void decodeIsCanonical(byte[] frame) {
         try {
-            assertThat(frame).startsWith(MessageCodec.encode(MessageCodec.decode(frame)));
+            Message message = MessageCodec.decode(frame);
+            assertThat(normalizeFrame(frame, message)).startsWith(MessageCodec.encode(message));
         } catch (MalformedDataException refusal) {
             assertThat(refusal).message().isNotEmpty();
         }
+    }
+
+    /**
+     * Applies the two exceptions to a unique encoding. An archive result's unknown outcome is read as UNAVAILABLE, and a
+     * room list of an earlier release ends before its list of indexes, which is then empty.
+     */
+    private static byte[] normalizeFrame(byte[] frame, Message message) {
+        if (message instanceof RoomList list && list.departedIndexes().isEmpty()) {
+            return Arrays.copyOf(frame, frame.length + 1);
+        }
+        byte[] normalized = frame.clone();
+        ByteReader reader = new ByteReader(frame);
+        if (reader.readByte() == ARCHIVE_RESULT_TYPE) {
+            reader.readVarint();
+            int outcomeOffset = reader.getOffset();
+            normalized[outcomeOffset] = (byte) Math.min(reader.readByte(), UNAVAILABLE_OUTCOME);
+        }
+        return normalized;
     }
 }
