@@ -131,6 +131,7 @@ def record_update(
         "since": since,
         # A contiguous timeline is checked as a page, so any event that it skips is a finding.
         "limited": timeline.get("limited", False) and not timeline.get("org.dunmore.weft.contiguous", False),
+        "is_reload": timeline.get("org.dunmore.weft.contiguous", False),
         "prev_batch": timeline.get("prev_batch"),
         "is_new": room_id not in device.joined,
         "events": [summarize_event(event) for event in timeline.get("events", [])],

@@ -90,8 +90,13 @@ def check_segment(
     backfilled: set[str] = set()
     retracted: set[str] = set()
     has_open_gap, is_sliding = False, device["mode"].startswith("sliding")
+    may_reload = device["mode"] != "gapless_limit" and (
+        is_rolled_back or any("redacts" in model.graph.events[event_id].content for event_id in model.unstable)
+    )
     for update in updates:
         events = [event for event in update["events"] if not event.is_synthetic]
+        if update["is_reload"] and not may_reload:
+            checker.add_finding("D4_reload_without_canceled_redaction", summary, update["time"])
         if update["limited"] and not update["is_new"] and device["mode"].startswith("gapless"):
             # A page is limited if the user rejoined before the last page of an earlier membership.
             has_rejoined = (

@@ -25,6 +25,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.TimeSource;
@@ -239,18 +240,15 @@ class BundleImportTest implements TimeSource {
     }
 
     private Node createNode(ServerIdentity identity) {
+        MemoryStore store = new MemoryStore();
         Node node = new Node(
                 identity,
                 new TrustRoot(createKey("root").getPublicKey()),
                 new NodeSettings(List.of(), "", false, List.of()),
-                new MemoryStore(),
+                store,
                 this,
                 new Random(1));
-        node.startEraser(
-                _ -> {
-                    throw new AssertionError("the room has no redaction");
-                },
-                Eraser.DEFAULT_QUARANTINE);
+        node.startEraser(new ViewRegistry(store, node.getRooms())::getView, Eraser.DEFAULT_QUARANTINE);
         return node;
     }
 

@@ -14,6 +14,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A message's expiry does not depend on its position in one server's log. Servers 0 and 1 are members. */
 class ExpiryPositionTest {
@@ -190,6 +191,28 @@ class ExpiryPositionTest {
 
         assertThat(isShown(2, messageId)).as("the expired message is shown").isFalse();
         assertThat(isShown(2, recentId)).as("the recent message is shown").isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "timestamps alone hide no message", withExceptions = AssertionError.class)
+    void serverWhoseSourcesNameNoExpiredMessageHidesIt() {
+        setPolicy();
+        EventId messageId = fixture.sendMessage(0);
+        awaitExpiry(messageId);
+        // Release 0.4.0 has no such answer.
+        Fixture.rewriteMessages(
+                fixture.getServer(0),
+                message -> message instanceof Message.Pull pull && pull.subject() == Message.PullSubject.EXPIRY
+                        ? new Message.Pull(pull.roomId(), pull.subject(), pull.step(), new byte[1])
+                        : message);
+        fixture.restartServer(0, _ -> {});
+        fixture.getServer(1).kill();
+        simulation.runFor(30_000);
+
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
+        simulation.runFor(5000);
+
+        assertThat(isShown(2, messageId)).as("the expired message is shown").isFalse();
     }
 
     private void setPolicy() {

@@ -138,12 +138,20 @@ public final class MessageGenerator {
                         .toByteArray();
             case "MESSAGE" ->
                 drawFrame(pickElement(listRecordTypes(Message.class).toArray(Class<?>[]::new)));
+            case "OPTIONAL_PULL" -> drawFrame(Message.Pull.class);
             case "RECEIPTS" ->
                 new ByteWriter()
                         .writeBytes(drawEventId().toBytes())
                         .writeByte(random.nextInt(5))
                         .toByteArray();
             case "PACK" -> ((Message.PackChunk) MessageCodec.decode(drawFrame(Message.PackChunk.class))).bytes();
+            case "EXPIRY" ->
+                new ByteWriter()
+                        .writeList(drawList(this::drawInteger), (sequence, out) -> {
+                            pickElement(signer.certificate().key(), parties.recipientKey).write(out);
+                            out.writeVarint(sequence & Integer.MAX_VALUE);
+                        })
+                        .toByteArray();
             case "RECOVERY_REQUEST", "RECOVERY_RESPONSE" ->
                 new ByteWriter().writeLong(drawLong()).toByteArray();
             case "REMOVAL" -> drawFrame(Message.Heads.class);

@@ -18,7 +18,7 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The end of the right to a file by its ID, and the availability of such a file during faults. */
@@ -133,9 +133,24 @@ class FileRightByIdTest extends FederationFixture {
         assertThat(pollDownloadStatus(carol, uri)).isEqualTo(200);
     }
 
+    @Test
+    void forwardOfAnUnopenedEncryptedAttachmentOutlastsItsOriginal() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        String originalId = sendEncryptedEvent(Map.of("org.dunmore.weft.files", List.of(Map.of("url", uri))));
+        awaitEqualRooms();
+
+        forwardEncryptedFile(bob, uri);
+        waitUntil(() -> Files.exists(getUploadPath("south", uri)));
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + originalId + "/1", Map.of());
+        awaitEqualRooms();
+
+        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(200);
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"north", "east"})
-    void lostUncitedUploadReturnsFromAServerThatHasFetchedIt(String readerServerName) throws Exception {
+    @CsvSource({"north, false", "east, false", "north, true"})
+    void lostUncitedUploadReturnsFromAServerThatHasFetchedIt(String readerServerName, boolean isForwarded) throws Exception {
         JsonClient bob = addSouth();
         federation.addServer("east");
         JsonClient carol = federation.registerUser(readerServerName, "carol");
@@ -158,6 +173,10 @@ class FileRightByIdTest extends FederationFixture {
         federation.editConfig("north", "seeds = []", "seeds = [" + seeds + "]");
         federation.startServer("north");
         String uri = uploadFile(alice, CONTENT);
+        if (isForwarded) {
+            forwardEncryptedFile(alice, uri);
+            awaitEqualRooms();
+        }
         assertThat(pollDownloadStatus(bob, uri)).isEqualTo(200);
         assertThat(federation
                         .createAdminClient("north")
@@ -166,7 +185,7 @@ class FileRightByIdTest extends FederationFixture {
                         .asInt())
                 .isOne();
         federation.stopServer("north");
-        Files.delete(directory.resolve("north/data/media/uploads" + uri.substring(uri.lastIndexOf('/'))));
+        Files.delete(getUploadPath("north", uri));
 
         federation.startServer("north");
 
@@ -315,7 +334,18 @@ class FileRightByIdTest extends FederationFixture {
         return status;
     }
 
-    private void sendEncryptedEvent(Map<String, ?> content) {
-        alice.sendRequest("PUT", "/rooms/" + roomId + "/send/m.room.encrypted/1", content);
+    private Path getUploadPath(String serverName, String uri) {
+        return directory.resolve(serverName + "/data/media/uploads" + uri.substring(uri.lastIndexOf('/')));
+    }
+
+    private void forwardEncryptedFile(JsonClient user, String uri) {
+        user.sendRequest(
+                "PUT",
+                "/rooms/" + roomId + "/send/m.room.message/forward",
+                Map.of("msgtype", "m.file", "body", "report", "file", Map.of("url", uri)));
+    }
+
+    private String sendEncryptedEvent(Map<String, ?> content) {
+        return alice.sendRequest("PUT", "/rooms/" + roomId + "/send/m.room.encrypted/1", content).path("event_id").asString();
     }
 }

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No later or competing state event approves a redaction that a concurrent change has canceled. Bob is a moderator. */
 @ParameterizedClass
@@ -119,6 +120,25 @@ class CanceledRedactionTest extends TwoServerRoom {
         client.catchUp();
         assertThat(client.limitedCount).isEqualTo(limitedCount + 1);
         assertThat(gaplessClient.limitedCount).isEqualTo(limitedCount);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Matrix has no event that undoes a redaction", withExceptions = AssertionError.class)
+    void gaplessClientLearnsThatARedactionIsCanceled() {
+        bob.redactEvent(room, target);
+        SyncClient client = new SyncClient(
+                carol, room, TestUser.encodeFilter("{'room':{'timeline':{'org.dunmore.weft.gapless':true}}}"));
+        int limitedCount = client.limitedCount;
+        int eventCount = client.timeline.size();
+
+        setLevels(creator, 0, 0);
+        healServers();
+        client.catchUp();
+
+        boolean repeatsTarget = client.timeline.stream()
+                .skip(eventCount)
+                .anyMatch(event -> event.toString().contains(target.toString()));
+        assertThat(repeatsTarget || client.limitedCount > limitedCount).isTrue();
     }
 
     @Test
