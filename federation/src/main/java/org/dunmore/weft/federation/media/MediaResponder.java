@@ -107,7 +107,7 @@ final class MediaResponder implements Connection.StreamWorker {
         MediaId id = reference.mediaId();
         String peerName = connection.getPeer().getName();
         if (reference.equals(MediaMessage.Reference.createUncited(id))
-                && peerName.equals(uncitedFiles.findGrantor(id))) {
+                && uncitedFiles.mayReturnFile(id, peerName, context.node().getServerName())) {
             // The uploader's server has lost the file.
             readFile(request, () -> sendStatus(request, Status.UNAVAILABLE));
             return REQUEST_COST;

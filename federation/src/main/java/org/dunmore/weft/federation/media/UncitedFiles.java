@@ -143,6 +143,17 @@ final class UncitedFiles {
         return name == null || hasCitation(id) ? null : new String(name, UTF_8);
     }
 
+    /** Returns whether {@code serverName} may fetch this server's copy by its ID: it granted that copy, or shares a room that cites it. */
+    boolean mayReturnFile(MediaId id, String serverName, String ownName) {
+        return serverName.equals(findGrantor(id))
+                || (!isUpload(id)
+                        && streamShownCitations(id)
+                                .anyMatch(citation -> index.isVerified(citation)
+                                        && citation.room().getServers().isJoined(serverName)
+                                        && citation.room().getServers().isJoined(ownName)
+                                        && !citation.room().isWithheldFrom(serverName)));
+    }
+
     boolean hasCitation(MediaId id) {
         return !index.listCitationsAfter(id, null, 1).isEmpty();
     }

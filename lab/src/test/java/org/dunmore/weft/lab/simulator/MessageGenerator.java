@@ -148,7 +148,8 @@ public final class MessageGenerator {
             case "EXPIRY" ->
                 new ByteWriter()
                         .writeList(drawList(this::drawInteger), (sequence, out) -> {
-                            pickElement(signer.certificate().key(), parties.recipientKey).write(out);
+                            pickElement(signer.certificate().key(), parties.recipientKey)
+                                    .write(out);
                             out.writeVarint(sequence & Integer.MAX_VALUE);
                         })
                         .toByteArray();

@@ -150,7 +150,8 @@ class FileRightByIdTest extends FederationFixture {
 
     @ParameterizedTest
     @CsvSource({"north, false", "east, false", "north, true"})
-    void lostUncitedUploadReturnsFromAServerThatHasFetchedIt(String readerServerName, boolean isForwarded) throws Exception {
+    void lostUncitedUploadReturnsFromAServerThatHasFetchedIt(String readerServerName, boolean isForwarded)
+            throws Exception {
         JsonClient bob = addSouth();
         federation.addServer("east");
         JsonClient carol = federation.registerUser(readerServerName, "carol");
@@ -346,6 +347,8 @@ class FileRightByIdTest extends FederationFixture {
     }
 
     private String sendEncryptedEvent(Map<String, ?> content) {
-        return alice.sendRequest("PUT", "/rooms/" + roomId + "/send/m.room.encrypted/1", content).path("event_id").asString();
+        return alice.sendRequest("PUT", "/rooms/" + roomId + "/send/m.room.encrypted/1", content)
+                .path("event_id")
+                .asString();
     }
 }
