@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -153,11 +154,11 @@ public final class LogIndex {
         storeTotals();
     }
 
-    /** Records in a restored backup that its writes need not follow any concurrent one. */
-    public static void clearAuthorship(KeyValueStore store) {
+    /** Records in a restored backup that its writes need not follow any concurrent one, unless the row's key passes {@code followsLoss}. */
+    public static void clearAuthorship(KeyValueStore store, Predicate<byte[]> followsLoss) {
         LogImport.updateRows(store, Table.LOG_INDEX.createKey(), key -> {
             Entry entry = readEntry(store, key);
-            if (entry.authored) {
+            if (entry.authored && !followsLoss.test(entry.key)) {
                 store.put(
                         key,
                         new Entry(entry.key, entry.version, entry.digest, entry.byteCount, entry.deletionNumber, false)

@@ -245,7 +245,7 @@ public final class ReplicatedStore implements KeyValueStore {
         return mergeRecord(returned, false);
     }
 
-    /** With {@code isWrittenAfterLoss}, {@code returned} counts as a write of this disk, unless the local version is one too. */
+    /** With {@code isWrittenAfterLoss}, {@code returned} counts as a write of this disk that follows the local version. */
     boolean mergeRecord(LogRecord returned, boolean isWrittenAfterLoss) {
         byte[] key = returned.key();
         Table table = findReplicatedTable(key);
@@ -272,10 +272,10 @@ public final class ReplicatedStore implements KeyValueStore {
         if (version.equals(returned.version()) && Arrays.equals(local.value(), returned.value())) {
             return false;
         }
-        boolean authored = hasEarlierImport || (entry != null && entry.authored());
-        LogRecord lost = authored ? returned : isWrittenAfterLoss ? local : null;
+        boolean authored = hasEarlierImport || (entry != null && entry.authored() && !isWrittenAfterLoss);
+        LogRecord lost = undoLog.recordMerge(local, returned);
         byte[] value;
-        if (lost != null && undoLog.recordLostValue(key, lost.value())) {
+        if (lost != null) {
             value = lost.value();
         } else if (Arrays.equals(local.value(), returned.value())
                 || (hasEarlierImport && returned.version().isImported())) {
@@ -301,7 +301,7 @@ public final class ReplicatedStore implements KeyValueStore {
     private LogRecord createMergedRecord(byte[] key, RowVersion local, RowVersion returned, byte @Nullable [] value) {
         return local.isImported() && returned.isImported()
                 ? LogRecord.createImport(key, Math.max(local.importRank(), returned.importRank()) + 1, value)
-                : new LogRecord(key, local.createSuccessor(returned, getWriterId()), value);
+                : new LogRecord(key, createMergedVersion(local, returned), value);
     }
 
     /** Stores {@code record} as a returned one, whatever the row's version. Returns whether that changed the value. */
@@ -316,6 +316,17 @@ public final class ReplicatedStore implements KeyValueStore {
             notifyListeners(record.key());
         }
         return changed;
+    }
+
+    /** Returns the row {@code key} with its version, which is {@link RowVersion#SALVAGED} if it has no record. */
+    LogRecord readRecord(byte[] key) {
+        LogIndex.Entry entry = index.findEntry(key);
+        return new LogRecord(key, entry == null ? RowVersion.SALVAGED : entry.version(), store.get(key));
+    }
+
+    /** Returns the version of a write of this run that replaces {@code local} and {@code returned}. */
+    RowVersion createMergedVersion(RowVersion local, RowVersion returned) {
+        return local.createSuccessor(returned, getWriterId());
     }
 
     /** Writes {@code value} for the {@link UndoLog}, and reports the row as a returned one. */
@@ -359,7 +370,7 @@ public final class ReplicatedStore implements KeyValueStore {
             throw new IllegalArgumentException("row of " + findReplicatedTable(key) + " has " + record.getRowBytes()
                     + " bytes; the limit is " + LogRecord.MAX_ROW_BYTES);
         }
-        undoLog.recordWrite(key);
+        undoLog.recordWrite(key, record.version());
         applyRecord(record, true);
     }
 

@@ -30,7 +30,13 @@ public final class UndoLog {
      */
     public record Scope(long id, boolean isReverted) {}
 
-    private record Entry(byte @Nullable [] value) {}
+    /** {@code rowVersion} is the last version of the row that the entry accounts for. */
+    private record Entry(RowVersion rowVersion, byte @Nullable [] value) {
+        /** Returns the value of {@code row} without the provisional writes. An unrecorded merge may have returned it. */
+        byte @Nullable [] findRevertedValue(LogRecord row) {
+            return value != null || rowVersion.equals(row.version()) ? value : row.value();
+        }
+    }
 
     private final ReplicatedStore store;
     private Function<byte[], @Nullable Scope> scopeFinder = _ -> null;
@@ -47,11 +53,11 @@ public final class UndoLog {
     /** Undoes the writes of the rows whose keys start with {@code keyPrefix}, before their scope is marked as reverted. */
     public void revertRows(byte[] keyPrefix) {
         for (byte[] entryKey : store.listKeys(createEntryKey(keyPrefix))) {
-            byte[] key = Arrays.copyOfRange(entryKey, 1, entryKey.length);
+            byte[] key = getRowKey(entryKey);
             Scope scope = findScope(key);
             Entry entry = scope == null ? null : findEntry(key, scope);
             if (entry != null) {
-                store.revertRow(key, entry.value);
+                store.revertRow(key, entry.findRevertedValue(store.readRecord(key)));
             }
         }
     }
@@ -61,24 +67,42 @@ public final class UndoLog {
         store.listKeys(createEntryKey(keyPrefix)).forEach(store::delete);
     }
 
-    /** Call it before each write of this disk to the row {@code key}. */
-    void recordWrite(byte[] key) {
+    /** Returns the key of the row that the entry {@code key} belongs to, or {@code key} if that is no entry. */
+    public static byte[] getRowKey(byte[] key) {
+        return Table.UNDO_LOG.containsKey(key) ? Arrays.copyOfRange(key, 1, key.length) : key;
+    }
+
+    /** Call it before each write of this disk, which gives the row {@code key} the version {@code nextVersion}. */
+    void recordWrite(byte[] key, RowVersion nextVersion) {
         Scope scope = findScope(key);
         if (scope != null && scope.isReverted) {
             store.delete(createEntryKey(key));
-        } else if (scope != null && findEntry(key, scope) == null) {
-            putEntry(key, scope, store.get(key));
+        } else if (scope != null) {
+            Entry entry = findEntry(key, scope);
+            LogRecord row = store.readRecord(key);
+            putEntry(key, scope, new Entry(nextVersion, entry == null ? row.value() : entry.findRevertedValue(row)));
         }
     }
 
-    /** Records that {@code lostValue} is concurrent with a write of this disk. Returns whether that write was reverted. */
-    boolean recordLostValue(byte[] key, byte @Nullable [] lostValue) {
-        Scope scope = findScope(key);
-        if (scope == null || findEntry(key, scope) == null) {
-            return false;
+    /**
+     * Records the merge of two concurrent versions of a row. If one has the provisional writes, the
+     * other is the lost one. Returns that one if those writes were reverted, so that its value is the result.
+     */
+    @Nullable
+    LogRecord recordMerge(LogRecord local, LogRecord returned) {
+        Scope scope = findScope(local.key());
+        Entry entry = scope == null ? null : findEntry(local.key(), scope);
+        if (scope == null
+                || entry == null
+                || !(entry.rowVersion.equals(local.version()) || entry.rowVersion.equals(returned.version()))) {
+            return null;
         }
-        putEntry(key, scope, lostValue);
-        return scope.isReverted;
+        LogRecord lost = entry.rowVersion.equals(local.version()) ? returned : local;
+        putEntry(
+                local.key(),
+                scope,
+                new Entry(store.createMergedVersion(local.version(), returned.version()), lost.value()));
+        return scope.isReverted ? lost : null;
     }
 
     /** Returns whether the row {@code key} has been reverted, and not written since. */
@@ -97,11 +121,15 @@ public final class UndoLog {
             return null;
         }
         ByteReader in = new ByteReader(encoded);
-        return in.readLong() != scope.id ? null : new Entry(in.readBoolean() ? in.readBytes(in.getRemaining()) : null);
+        return in.readLong() != scope.id
+                ? null
+                : new Entry(RowVersion.read(in), in.readBoolean() ? in.readBytes(in.getRemaining()) : null);
     }
 
-    private void putEntry(byte[] key, Scope scope, byte @Nullable [] value) {
-        ByteWriter out = new ByteWriter().writeLong(scope.id).writeBoolean(value != null);
+    private void putEntry(byte[] key, Scope scope, Entry entry) {
+        byte[] value = entry.value;
+        ByteWriter out =
+                entry.rowVersion.write(new ByteWriter().writeLong(scope.id)).writeBoolean(value != null);
         store.put(createEntryKey(key), (value == null ? out : out.writeBytes(value)).toByteArray());
     }
 

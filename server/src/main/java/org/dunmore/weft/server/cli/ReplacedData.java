@@ -11,7 +11,6 @@ import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.serverlog.DeletedChunks;
 import org.dunmore.weft.core.serverlog.LogInbox;
-import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.archive.HostedChunks;
@@ -22,6 +21,7 @@ import org.dunmore.weft.federation.media.ErasedFiles;
 import org.dunmore.weft.federation.recovery.LostDirectory;
 import org.dunmore.weft.federation.serverlog.HostedLogMerge;
 import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.server.client.account.ProvisionalAccounts;
 import org.dunmore.weft.server.client.account.UnverifiedAccounts;
 import org.dunmore.weft.server.client.common.EditedFields;
 import org.dunmore.weft.server.config.MediaConfig;
@@ -46,7 +46,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
 
     private String copyFromDirectory(Path databaseDirectory) {
         restored.applyWrites(UnverifiedAccounts::deleteMarks);
-        restored.applyWrites(LogIndex::clearAuthorship);
+        restored.applyWrites(ProvisionalAccounts::clearOtherAuthorship);
         restored.applyWrites(EditedFields::deleteEdits);
         if (!Database.hasDatabase(databaseDirectory)) {
             addUnlistedUploads();

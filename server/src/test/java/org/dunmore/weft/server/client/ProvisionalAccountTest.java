@@ -4,18 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.serverlog.LogIndex;
+import org.dunmore.weft.core.serverlog.RecordId;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.client.account.ProvisionalAccounts;
+import org.dunmore.weft.server.client.common.EditedFields;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -37,6 +42,14 @@ class ProvisionalAccountTest {
         lost.gateway.logVerified = false;
         formerHolder = addUser(lost, "nurse");
         writeData(formerHolder, "former");
+        wipeServer();
+        newcomer = addUser(server, "nurse");
+        writeData(newcomer, "newcomer");
+        newcomer.put(DATA_PATH + "added", "{}").assertOk();
+        ApiFixture.runOnLoop(server::restartServer);
+    }
+
+    private void wipeServer() {
         MemoryStore emptyDisk = new MemoryStore();
         new DataLoss(DataLoss.Cause.EMPTY_DIRECTORY, 0).writeTo(emptyDisk);
         server = new ApiFixture(lost, emptyDisk);
@@ -50,10 +63,6 @@ class ProvisionalAccountTest {
                 }
             };
         });
-        newcomer = addUser(server, "nurse");
-        writeData(newcomer, "newcomer");
-        newcomer.put(DATA_PATH + "added", "{}").assertOk();
-        ApiFixture.runOnLoop(server::restartServer);
     }
 
     @ParameterizedTest
@@ -86,12 +95,142 @@ class ProvisionalAccountTest {
     @Test
     void resetAfterALateRestoreReturnsTheDataOfTheFormerHolder() {
         MemoryStore replaced = server.store;
-        MemoryStore backup = lost.copyStore();
-        LogIndex.clearAuthorship(backup);
-        server = new ApiFixture(lost, backup);
+        restoreBackup(lost.copyStore());
         server.gateway.returnRecords(server, replaced);
 
         assertFormerData(resetPassword());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void resetAfterARestoreOfTheAddedAccountReturnsTheDataOfTheFormerHolder(
+            boolean hasReplacedData, boolean isFormerHolderConfirmed) {
+        if (isFormerHolderConfirmed) {
+            ApiFixture.runOnLoop(() -> lost.api.getAccounts().confirmHolder("nurse"));
+        }
+        MemoryStore backup = server.copyStore();
+        writeData(newcomer, "later");
+        restoreBackup(hasReplacedData ? server.addReplacedLog(server.store, backup) : backup);
+
+        server.gateway.returnRecords(server, lost.store);
+
+        assertThat(server.api.getAccounts().listUnconfirmedUserIds()).containsExactly(USER_ID);
+        assertFormerData(resetPassword());
+    }
+
+    @Test
+    void restoredAccountPrecedesOneThatTheReplacedDataHasAdded() {
+        MemoryStore backup = server.copyStore();
+        wipeServer();
+        writeData(addUser(server, "nurse"), "third");
+
+        restoreBackup(server.addReplacedLog(server.store, backup));
+
+        resetPassword().get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'newcomer'}");
+    }
+
+    /** A replica returns records in any order, so both versions of a row can precede its undo entry. */
+    @Test
+    void resetDeletesNoRowWhoseMergeTheUndoLogHasMissed() {
+        formerHolder
+                .put(DATA_PATH + "m.secret_storage.default_key", "{'key':'latest'}")
+                .assertOk();
+        ApiFixture added = server;
+        server.pullFrom(lost, formerHolder.createRoom("{}"));
+        wipeServer();
+        mergeRecords(lost, Table.ACCOUNT_DATA::containsKey);
+        mergeRecords(added, Table.ACCOUNT_DATA::containsKey);
+        mergeRecords(added, _ -> true);
+        server.gateway.returnRecords(server, new MemoryStore());
+
+        User owner = resetPassword();
+
+        owner.get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'latest'}");
+        owner.get(DATA_PATH + "added").assertError(404, "M_NOT_FOUND");
+    }
+
+    @Test
+    void resetRevertsNoScopeOfTheFormerHolderAfterASecondWipe() {
+        formerHolder.put(DATA_PATH + "former", "{'key':'former'}").assertOk();
+        server.pullFrom(lost, formerHolder.createRoom("{}"));
+
+        returnBothAccountsToAnEmptyDisk();
+
+        resetPassword().get(DATA_PATH + "former").assertBody("{'key':'former'}");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an empty disk cannot order two returned accounts", withExceptions = AssertionError.class)
+    void resetAfterASecondWipeBeforeTheHealReturnsTheDataOfTheFormerHolder() {
+        returnBothAccountsToAnEmptyDisk();
+
+        assertFormerData(resetPassword());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reactivationDoesNotNameTheHolder(boolean isAfterReturn) {
+        if (isAfterReturn) {
+            server.gateway.returnRecords(server, lost.store);
+        }
+
+        User reactivated = suspendAndReactivate();
+        server.gateway.returnRecords(server, lost.store);
+
+        reactivated.get("/sync").assertError(503, CATCHING_UP);
+        assertFormerData(resetPassword());
+    }
+
+    @Test
+    void reactivationKeepsTheDataOfAnUnconfirmedAccount() {
+        server.gateway.returnRecords(server, lost.store);
+        User reactivated = suspendAndReactivate();
+
+        ApiFixture.runOnLoop(() -> server.api.getAccounts().confirmHolder("nurse"));
+
+        reactivated.get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'newcomer'}");
+    }
+
+    @Test
+    void reactivationGivesNoLostAccountToAnUnverifiedRegistration() {
+        wipeServer();
+        server.gateway.mayLackRows = false;
+        server.registerUser("nurse");
+        User reactivated = suspendAndReactivate();
+
+        server.gateway.returnRecords(server, lost.store);
+
+        reactivated.get("/sync").assertError(503, CATCHING_UP);
+    }
+
+    @Test
+    void reactivationAfterARestoreNeedsNoConfirmation() {
+        restoreBackup(lost.copyStore());
+        ApiFixture.submitToLoop(() -> lost.api.getAccounts().resetPassword("nurse", "lost password"))
+                .join();
+        User reactivated = suspendAndReactivate();
+
+        server.gateway.returnRecords(server, lost.store);
+
+        assertFormerData(reactivated);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the keys of an unconfirmed account are published", withExceptions = AssertionError.class)
+    void keyQueryOmitsTheMasterKeyOfAnUnconfirmedAccount() {
+        server.gateway.mayLackRows = false;
+        newcomer.post(
+                        "/keys/device_signing/upload",
+                        "{'master_key':{'user_id':'" + USER_ID
+                                + "','usage':['master'],'keys':{'ed25519:added':'added'}}}")
+                .assertOk();
+        server.gateway.returnRecords(server, lost.store);
+
+        assertThat(addUser(server, "doctor")
+                        .post("/keys/query", "{'device_keys':{'" + USER_ID + "':[]}}")
+                        .assertOk()
+                        .toString())
+                .doesNotContain("ed25519:added");
     }
 
     @Test
@@ -167,6 +306,37 @@ class ProvisionalAccountTest {
         String roomId = returnInvite();
 
         assertThat(newcomer.get("/sync").assertOk().toString()).doesNotContain(roomId);
+    }
+
+    private void restoreBackup(MemoryStore backup) {
+        ProvisionalAccounts.clearOtherAuthorship(backup);
+        EditedFields.deleteEdits(backup);
+        server = new ApiFixture(lost, backup);
+    }
+
+    private void returnBothAccountsToAnEmptyDisk() {
+        ApiFixture added = server;
+        wipeServer();
+        mergeRecords(added, _ -> true);
+        mergeRecords(lost, _ -> true);
+        server.gateway.returnRecords(server, new MemoryStore());
+    }
+
+    /** Merges the rows of {@code source} whose keys pass {@code selectsKey}, as the records of a replica. */
+    private void mergeRecords(ApiFixture source, Predicate<byte[]> selectsKey) {
+        ReplicatedStore log = source.gateway.replicatedStore;
+        ApiFixture.runOnLoop(() -> log.listDigests(RecordId.HEADER, RecordId.END, Integer.MAX_VALUE).keySet().stream()
+                .skip(1)
+                .map(id -> log.getCipher().openRecord(id, log.sealRecord(id)))
+                .filter(record -> selectsKey.test(record.key()))
+                .forEach(server.gateway.replicatedStore::mergeRecord));
+    }
+
+    private User suspendAndReactivate() {
+        ApiFixture.runOnLoop(() -> server.api.getAccounts().suspendUser("nurse"));
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().reactivateUser("nurse", "new password"))
+                .join();
+        return server.toUser(server.logIn("nurse", "new password"));
     }
 
     private String returnInvite() {

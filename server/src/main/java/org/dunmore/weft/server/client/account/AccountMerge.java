@@ -45,7 +45,9 @@ final class AccountMerge {
     static ObjectNode mergeAccounts(ObjectNode preferred, ObjectNode other, boolean authored) {
         AccountState state = Collections.max(List.of(AccountState.readFrom(preferred), AccountState.readFrom(other)));
         boolean replacesOther = authored && hasFurtherGrant(preferred, other);
-        if (replacesOther ? preferred.has(ADDED) : other.has(UNCONFIRMED)) {
+        if (replacesOther
+                ? preferred.has(ADDED) && (other.has(UNCONFIRMED) || !haveCommonGrant(preferred, other))
+                : other.has(UNCONFIRMED)) {
             preferred.put(UNCONFIRMED, true);
         }
         if (!replacesOther) {
@@ -59,6 +61,12 @@ final class AccountMerge {
             }
         }
         return LegacyReactivation.mergeFields(state.writeTo(other.deepCopy()), state.writeTo(preferred));
+    }
+
+    /** Two versions with a common grant descend from the same creation of the account. */
+    private static boolean haveCommonGrant(ObjectNode account, ObjectNode other) {
+        return !Collections.disjoint(
+                account.path(GRANT_IDS).values(), other.path(GRANT_IDS).values());
     }
 
     private static boolean hasFurtherGrant(ObjectNode account, ObjectNode other) {

@@ -166,8 +166,7 @@ public final class Accounts {
         if (accounts.containsLocal(userId)) {
             storeAccount(getAccount(userId).without(List.of(AccountMerge.ADDED, AccountMerge.UNCONFIRMED)), null);
         }
-        unverifiedAccounts.removeUser(userId);
-        provisionalAccounts.commitWrites(userId);
+        assignHolder(userId, false);
         return userId;
     }
 
@@ -195,7 +194,7 @@ public final class Accounts {
         return activateUser(getExistingUserId(localpart), AccountState.ACTIVE, password);
     }
 
-    /** Ends a suspension, and sets a password as {@link #resetPassword} does. */
+    /** Ends a suspension and sets a password. Unlike {@link #resetPassword}, it does not name the holder of the user ID. */
     public CompletableFuture<Void> reactivateUser(String localpart, String password) {
         return activateUser(getExistingUserId(localpart), AccountState.SUSPENDED, password);
     }
@@ -207,15 +206,29 @@ public final class Accounts {
             if (state != expectedState) {
                 throw state.createError(userId);
             }
-            if (account.has(AccountMerge.UNCONFIRMED)) {
-                provisionalAccounts.revertWrites(userId);
+            ObjectNode granted = AccountMerge.addGrant(account.deepCopy(), devices.getLogId());
+            if (state == AccountState.SUSPENDED) {
+                granted.setAll(account.retain(AccountMerge.ADDED, AccountMerge.UNCONFIRMED));
+                // The grant would otherwise let an unverified registration replace a lost account.
+                if (unverifiedAccounts.hasMark(userId)) {
+                    granted.put(AccountMerge.ADDED, true);
+                }
             } else {
-                provisionalAccounts.commitWrites(userId);
+                assignHolder(userId, account.has(AccountMerge.UNCONFIRMED));
             }
-            storeAccount(AccountMerge.addGrant(account, devices.getLogId()), passwordHash);
-            unverifiedAccounts.removeUser(userId);
+            storeAccount(granted, passwordHash);
             devices.deleteAllDevices(userId);
         });
+    }
+
+    /** Records the operator's choice of the holder. With {@code revertsWrites}, the added account's data is discarded. */
+    private void assignHolder(String userId, boolean revertsWrites) {
+        if (revertsWrites) {
+            provisionalAccounts.revertWrites(userId);
+        } else {
+            provisionalAccounts.commitWrites(userId);
+        }
+        unverifiedAccounts.removeUser(userId);
     }
 
     /** Makes the account {@link AccountState#SUSPENDED}, and returns the user ID. It works on a full disk. */

@@ -3,11 +3,15 @@ package org.dunmore.weft.server.client.account;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.serverlog.Conflict;
+import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.serverlog.UndoLog;
 import org.dunmore.weft.core.serverlog.UndoLog.Scope;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.EditedFields;
@@ -35,6 +39,9 @@ public final class ProvisionalAccounts {
     /** Identifies one creation of an account. The rows of the former holder, who may have been provisional too, have another. */
     private static final String SCOPE_ID = "scope_id";
 
+    /** Marks an account that was added after a known loss. */
+    private static final String FOLLOWS_LOSS = "follows_loss";
+
     private static final long POLL_SECONDS = 10;
     private static final int MAX_ACCOUNTS_PER_POLL = 256;
 
@@ -51,9 +58,53 @@ public final class ProvisionalAccounts {
         rows = new ReplicatedTable(context, Table.PROVISIONAL_ACCOUNTS);
         undoLog = context.gateway().getReplicatedStore().getUndoLog();
         rows.forEachLocal(row -> scopesByUser.put(row.get("user_id").stringValue(), readScope(row)), ACCOUNT_PREFIX);
+        context.gateway()
+                .getReplicatedStore()
+                .setResolver(Table.PROVISIONAL_ACCOUNTS, ProvisionalAccounts::resolveConflict);
         rows.addReturnListener(key -> loadAccount(key[1]));
         undoLog.setScopeFinder(key -> scopesByUser.isEmpty() ? null : scopesByUser.get(JsonTable.decodeKey(key)[0]));
         schedulePoll();
+    }
+
+    /**
+     * Calls {@link LogIndex#clearAuthorship} for a restored {@code backup}, except for the provisional accounts that were added
+     * after a loss. Their rows still follow those of a former holder.
+     */
+    public static void clearOtherAuthorship(KeyValueStore backup) {
+        Map<String, Scope> scopes = new HashMap<>();
+        new JsonTable(backup, Table.PROVISIONAL_ACCOUNTS)
+                .forEach(
+                        row -> {
+                            if (row.path(FOLLOWS_LOSS).booleanValue(false)) {
+                                scopes.put(row.get("user_id").stringValue(), readScope(row));
+                            }
+                        },
+                        ACCOUNT_PREFIX);
+        LogIndex.clearAuthorship(backup, key -> isProvisionalRow(UndoLog.getRowKey(key), scopes));
+    }
+
+    /** The account row of a reverted scope is the former holder's, so its password can be outdated like any other. */
+    private static boolean isProvisionalRow(byte[] key, Map<String, Scope> scopes) {
+        if (Table.ACCOUNTS.containsKey(key)) {
+            Scope scope = scopes.get(JsonTable.decodeKey(key)[0]);
+            return scope != null && !scope.isReverted();
+        }
+        if (Table.PROVISIONAL_ACCOUNTS.containsKey(key)) {
+            return scopes.containsKey(JsonTable.decodeKey(key)[1]);
+        }
+        return UndoLog.TABLES.stream().anyMatch(table -> table.containsKey(key))
+                && scopes.containsKey(JsonTable.decodeKey(key)[0]);
+    }
+
+    /** Ends both scopes if their order is unknown, because a reset that reverts the earlier one deletes the former holder's data. */
+    private static byte @Nullable [] resolveConflict(Conflict conflict) {
+        return conflict.authored() || Objects.equals(findScopeId(conflict.preferred()), findScopeId(conflict.other()))
+                ? conflict.preferred()
+                : null;
+    }
+
+    private static @Nullable Long findScopeId(byte @Nullable [] row) {
+        return row == null ? null : JsonTable.decodeValue(row).get(SCOPE_ID).longValue();
     }
 
     /** Returns whether an invite of {@code userId} to {@code roomId} may be for a lost account that can still return. */
@@ -81,7 +132,14 @@ public final class ProvisionalAccounts {
     void recordCreation(String userId) {
         if (mayHolderReturn() || isUnconfirmed.test(userId)) {
             storeAccount(
-                    userId, new Scope(context.gateway().getReplicatedStore().createUniqueNumber(), false));
+                    userId,
+                    JsonFields.createObject()
+                            .put("user_id", userId)
+                            .put(
+                                    SCOPE_ID,
+                                    context.gateway().getReplicatedStore().createUniqueNumber())
+                            .put(REVERTED, false)
+                            .put(FOLLOWS_LOSS, context.gateway().getRecovery().isLossSuspected()));
         }
     }
 
@@ -94,13 +152,15 @@ public final class ProvisionalAccounts {
 
     /** Gives the user's data the values of the former holder, including those that return later. */
     void revertWrites(String userId) {
-        Scope scope = findOpenScope(userId);
-        if (scope != null) {
+        if (findOpenScope(userId) != null) {
             for (Table table : UndoLog.TABLES) {
                 undoLog.revertRows(createKeyPrefix(table, userId));
                 EditedFields.deleteEdits(context.store(), createKeyPrefix(table, userId));
             }
-            storeAccount(userId, new Scope(scope.id(), true));
+            storeAccount(
+                    userId,
+                    Objects.requireNonNull(rows.findLocal(ACCOUNT_PREFIX, userId))
+                            .put(REVERTED, true));
         }
     }
 
@@ -123,14 +183,8 @@ public final class ProvisionalAccounts {
                         .isEmpty();
     }
 
-    private void storeAccount(String userId, Scope scope) {
-        rows.put(
-                JsonFields.createObject()
-                        .put("user_id", userId)
-                        .put(SCOPE_ID, scope.id())
-                        .put(REVERTED, scope.isReverted()),
-                ACCOUNT_PREFIX,
-                userId);
+    private void storeAccount(String userId, ObjectNode row) {
+        rows.put(row, ACCOUNT_PREFIX, userId);
         loadAccount(userId);
     }
 

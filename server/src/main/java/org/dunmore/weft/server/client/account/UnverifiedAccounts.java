@@ -108,6 +108,11 @@ public final class UnverifiedAccounts {
         }
     }
 
+    /** Returns whether the account of {@code userId} was created before a replica had verified this disk. */
+    boolean hasMark(String userId) {
+        return marks.contains(userId);
+    }
+
     /** Records that the operator has chosen the holder of {@code userId}. */
     void removeUser(String userId) {
         registeredSinceStartUserIds.remove(userId);
