@@ -82,6 +82,25 @@ class RepeatedUpgradeTest extends UpgradeFixture {
         assertThat(upgradeAndMove(roomId)).isNotEqualTo(firstId);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"12", DEFAULT_VERSION})
+    void redactedAndRepeatedTombstoneCopiesOnlyTheChangesSinceTheRedaction(String version) {
+        String oldId = createRoom(version, 100);
+        String newId = upgradeAndMove(oldId);
+        putState(creator, oldId, TOPIC, "{'topic':'replaced'}");
+        creator.changeMembership(oldId, "kick", moderator.id).assertOk();
+        redactState(creator, oldId, TOMBSTONE);
+        putState(creator, oldId, "m.room.name", "{'name':'withdrawn'}");
+        putState(creator, oldId, TOMBSTONE, "{'replacement_room':'%s'}".formatted(newId));
+        federation.awaitQuiescence();
+
+        assertThat(member.sendText(newId, "text").status()).isEqualTo(200);
+        assertThat(readValue(newId, TOPIC, "/topic")).isEqualTo("original");
+        assertThat(readValue(newId, "m.room.member/" + moderator.id, "/membership"))
+                .isEqualTo("join");
+        assertThat(readValue(newId, "m.room.name", "/name")).isEqualTo("withdrawn");
+    }
+
     private void assertFirstUpgradeOutlastsCanceledWithdrawal(boolean upgradesAgain) {
         String firstId = upgradeAndMove(roomId);
         federation.awaitQuiescence();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -110,20 +111,30 @@ final class UpgradeLinks {
         return findTombstone(room, room.getCurrentFrontier());
     }
 
-    /** A substitute counts if the state has no {@code m.room.tombstone}, or one whose end precedes the substitute. */
     private @Nullable Tombstone findTombstone(Room room, int frontier) {
-        StateEvent event =
-                skipExcludedEvents(room, room.getStateGraph().getStateEvent(frontier, TOMBSTONE_TYPE, ""), frontier);
-        Tombstone tombstone = parseTombstone(room, event, frontier);
+        return findTombstone(room, frontier, frontier, _ -> true);
+    }
+
+    /**
+     * A substitute counts if the state has no {@code m.room.tombstone}, or one whose end precedes the substitute.
+     *
+     * @param exclusionFrontier its state has the exclusions that apply
+     * @param redactionFilter selects the redactions that can end a link
+     */
+    private @Nullable Tombstone findTombstone(
+            Room room, int frontier, int exclusionFrontier, Predicate<StoredEvent> redactionFilter) {
+        StateEvent event = skipExcludedEvents(
+                room, room.getStateGraph().getStateEvent(frontier, TOMBSTONE_TYPE, ""), exclusionFrontier);
+        Tombstone tombstone = parseTombstone(room, event, exclusionFrontier, redactionFilter);
         if (tombstone != null) {
             return tombstone;
         }
         StateEvent substitute = skipExcludedEvents(
                 room,
                 findEntitledSubstitute(room, room.getStateGraph().getStateEvent(frontier, SUBSTITUTE_TYPE, "")),
-                frontier);
+                exclusionFrontier);
         return substitute != null && (event == null || followsEnd(room, substitute, event))
-                ? parseTombstone(room, substitute, frontier)
+                ? parseTombstone(room, substitute, exclusionFrontier, redactionFilter)
                 : null;
     }
 
@@ -189,8 +200,13 @@ final class UpgradeLinks {
         return mayUpgrade(room.getState(tombstone.getFrontierBefore()), tombstone.getSender());
     }
 
-    /** A redaction ends the link only if its sender may upgrade. After an erasure, the link is the one that this server has stored. */
     private @Nullable Tombstone parseTombstone(Room room, @Nullable StateEvent event, int frontier) {
+        return parseTombstone(room, event, frontier, _ -> true);
+    }
+
+    /** A redaction ends the link only if its sender may upgrade. After an erasure, the link is the one that this server has stored. */
+    private @Nullable Tombstone parseTombstone(
+            Room room, @Nullable StateEvent event, int frontier, Predicate<StoredEvent> redactionFilter) {
         if (event == null || (event.getType().equals(SUBSTITUTE_TYPE) && !isValidSubstitute(room, event))) {
             return null;
         }
@@ -202,6 +218,7 @@ final class UpgradeLinks {
         StoredEvent redaction = findRedaction(room, event.getPosition());
         return redaction != null
                         && redaction.getPosition() != event.getPosition()
+                        && redactionFilter.test(redaction)
                         && endsLink(room.getState(redaction.getFrontierBefore()), redaction.getSender(), event)
                         && !new WithdrawalRights(this, room, tombstone).cancelsEvent(redaction, frontier)
                 ? null
@@ -300,9 +317,10 @@ final class UpgradeLinks {
                         || (tombstone.getType().equals(SUBSTITUTE_TYPE) && !isValidSubstitute(room, tombstone)));
     }
 
-    /** Returns whether the room was replaced in the state before {@code event}. */
+    /** Returns whether the room was replaced in the state before {@code event}. A withdrawal counts only if it precedes {@code event}, and no exclusion cancels it. */
     boolean followsUpgrade(Room room, StateEvent event) {
-        return findTombstone(room, event.getFrontierBefore()) != null;
+        Predicate<StoredEvent> precedesEvent = redaction -> views.apply(room).isInPast(redaction, event.getPosition());
+        return findTombstone(room, event.getFrontierBefore(), room.getCurrentFrontier(), precedesEvent) != null;
     }
 
     /**
@@ -330,7 +348,7 @@ final class UpgradeLinks {
                 .filter(event -> (event.getType().equals(TOMBSTONE_TYPE) || wasEntitled(room, event))
                         && validity.isValid(event)
                         && event.equals(skipExcludedEvents(room, event, room.getCurrentFrontier()))
-                        && (!followsUpgrade(room, event) || isWithdrawal(room, event)))
+                        && (findTombstone(room, event.getFrontierBefore()) == null || isWithdrawal(room, event)))
                 .toList();
         return decisions.stream()
                 .filter(event -> decisions.stream()
