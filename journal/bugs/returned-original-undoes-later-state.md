@@ -6,7 +6,7 @@
 - **Cause.** A returned state event is concurrent with everything that followed its copy, and the stricter value wins. Likewise the copy is concurrent with the destroyed events before the original.
 - **First fix.** It repeated the last change of each key that had an original. That missed power levels, other servers' changes, and everything that an original canceled under another key.
 - **Fix.** `ReissueConflicts` resolves the two branches by themselves. Each register must have its value from the branch of the copies, or else from that of the originals. `SupersededState` writes each difference again.
-  If its sender cannot, the sender of an original does, but only if the state without the duplicates has the same winner. So a real concurrent demotion still cancels.
+  It does so only if the state without the duplicates has the same winner, so a real concurrent demotion still cancels. If the sender cannot, the sender of an original writes [changes of access](repair-revives-canceled-changes.md).
   A [replacement](../../docs/spec/replacements.md) that follows the originals marks the repair as done. Without that mark, a start months later could repeat a ban that had been canceled for another reason.
 - **Test.** `ReissuedStateTest`, and `ReissueDifferentialTest`, which sends the same random requests to a damaged federation and to a control. `-Dweft.reissue.seeds` sets its number of seeds.
 - **Cost.** One event for each undone change, possibly in the name of another local user. The merged state holds until the recovery ends. The comparison runs in one task, and reads all state events and redactions of the room.

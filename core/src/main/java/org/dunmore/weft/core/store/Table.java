@@ -11,6 +11,7 @@ public enum Table {
     // Server: 0x01-0x0F
     FORMAT_VERSION(0x01, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     DATA_OWNER(0x02, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
+    /** The markers of the scans for the redactions (empty key) and the replacements (1) that an earlier release stored. */
     EARLIER_REDACTIONS_QUEUED(0x0E, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     PURGE_SCHEDULE(0x0F, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     DATA_LOSS(0x03, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),

@@ -80,7 +80,7 @@ public final class Redactions {
         markTarget(replacement.originalId());
     }
 
-    /** Marks the copies of the message {@code originalId} as targets if a redaction names it, and returns them. */
+    /** Marks the copies of {@code originalId} as targets if a redaction names it, and returns them. */
     List<StoredEvent> markRedactedCopies(EventId originalId) {
         int position = room.findPosition(originalId);
         if (position < 0 || listPositions(room.getEvent(position)).isEmpty()) {
@@ -123,13 +123,19 @@ public final class Redactions {
         return scanPositions(store, Table.REDACTIONS.createKey(room.getNumber()));
     }
 
-    /** Returns the positions of the redactions that name {@code target}, or a message that it replaces. */
+    /** Returns the positions of the redactions that name {@code target}, or an event that it replaces. A state original can be current, so its copies count too. */
     public IntList listPositions(StoredEvent target) {
         IntList positions = scanPositions(store, startKey(room, target.getId()).toByteArray());
         replacements
                 .listOriginalIds(target)
                 .forEach(id ->
                         positions.addAll(scanPositions(store, startKey(room, id).toByteArray())));
+        if (target.isState()) {
+            replacements
+                    .listCopies(target)
+                    .forEach(copy -> positions.addAll(
+                            scanPositions(store, startKey(room, copy.getId()).toByteArray())));
+        }
         return positions;
     }
 
@@ -177,7 +183,21 @@ public final class Redactions {
         return position < 0 ? null : room.getEvent(position);
     }
 
-    /** Like {@link #findTarget}, but the latest copy of a message that was sent again. */
+    /** Returns the stored events to which {@code redaction} can apply: the one that it names, and the duplicates of that. */
+    public List<StoredEvent> listTargets(StoredEvent redaction) {
+        List<StoredEvent> events = new ArrayList<>();
+        StoredEvent target = findTarget(redaction);
+        if (target != null) {
+            events.add(target);
+            events.addAll(replacements.listCopies(target));
+            if (target.isState()) {
+                events.addAll(replacements.listOriginals(target));
+            }
+        }
+        return events;
+    }
+
+    /** Like {@link #findTarget}, but the latest copy of an event that was sent again. */
     public @Nullable StoredEvent findLatestTarget(StoredEvent redaction) {
         StoredEvent target = findTarget(redaction);
         List<StoredEvent> copies = target == null ? List.of() : replacements.listCopies(target);

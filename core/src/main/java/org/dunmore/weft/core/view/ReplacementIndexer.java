@@ -13,7 +13,7 @@ record ReplacementIndexer(RoomView view, Replacements replacements) {
             Redactions redactions = view.getRedactions();
             redactions.addReplacement(event, replacement);
             int position = room.findPosition(replacement.originalId());
-            if (position >= 0 && replacements.isReplaced(room.getEvent(position))) {
+            if (position >= 0) {
                 retractIfHidden(room.getEvent(position));
                 redactions.markRedactedCopies(replacement.originalId()).forEach(this::retractIfHidden);
             }
@@ -24,6 +24,10 @@ record ReplacementIndexer(RoomView view, Replacements replacements) {
         EventId targetId = Contents.findRedactedId(redaction.getBody());
         if (targetId != null && replacements.namesOriginal(targetId)) {
             view.getRedactions().markRedactedCopies(targetId).forEach(this::retractIfHidden);
+        }
+        StoredEvent target = view.getRedactions().findTarget(redaction);
+        if (target != null && target.isState()) {
+            replacements.listOriginals(target).forEach(this::retractIfHidden);
         }
     }
 

@@ -64,7 +64,7 @@ public final class Replacements {
 
     /** Returns whether {@code event} is a message that its origin has replaced. */
     boolean isReplaced(StoredEvent event) {
-        return isMessage(event) && isRecorded(event.getId(), getCertificate(event));
+        return isRedactable(event) && !event.isState() && isRecorded(event.getId(), getCertificate(event));
     }
 
     /** Returns whether any server has stated a replacement of {@code originalId}. */
@@ -74,17 +74,28 @@ public final class Replacements {
                 .isEmpty();
     }
 
-    /** Returns the stored messages that replace {@code event}, directly or not. The latest is last. */
+    /** Returns the stored events that replace {@code event}, directly or not. The latest is last. */
     List<StoredEvent> listCopies(StoredEvent event) {
-        return listLinkedIds(event, COPY_ROW).stream()
+        return listLinkedEvents(event, COPY_ROW);
+    }
+
+    /** Returns the stored events that {@code event} replaces, directly or not. */
+    List<StoredEvent> listOriginals(StoredEvent event) {
+        return listLinkedEvents(event, ORIGINAL_ROW);
+    }
+
+    private List<StoredEvent> listLinkedEvents(StoredEvent event, int rowKind) {
+        return listLinkedIds(event, rowKind).stream()
                 .mapToInt(room::findPosition)
                 .filter(position -> position >= 0)
                 .mapToObj(room::getEvent)
-                .filter(copy -> isMessage(copy) && copy.getSender().equals(event.getSender()))
+                .filter(linked -> isRedactable(linked)
+                        && linked.isState() == event.isState()
+                        && linked.getSender().equals(event.getSender()))
                 .toList();
     }
 
-    /** Returns the IDs that the message {@code event} replaces, directly or not. */
+    /** Returns the IDs that {@code event} replaces, directly or not. */
     public List<EventId> listOriginalIds(StoredEvent event) {
         return listLinkedIds(event, ORIGINAL_ROW);
     }
@@ -92,7 +103,7 @@ public final class Replacements {
     private List<EventId> listLinkedIds(StoredEvent event, int rowKind) {
         List<EventId> linkedIds = new ArrayList<>();
         EventId id = event.getId();
-        while (isMessage(event) && linkedIds.size() < MAX_CHAIN_LENGTH) {
+        while (isRedactable(event) && linkedIds.size() < MAX_CHAIN_LENGTH) {
             EventId nextId = findLink(id, rowKind, getCertificate(event));
             if (nextId == null || nextId.equals(id)) {
                 break;
@@ -131,7 +142,7 @@ public final class Replacements {
         return room.getOrigin(event).getCertificate();
     }
 
-    private static boolean isMessage(StoredEvent event) {
-        return event.isAccepted() && !event.isState() && !event.isMerge();
+    private static boolean isRedactable(StoredEvent event) {
+        return event.isAccepted() && !event.isMerge();
     }
 }

@@ -319,6 +319,12 @@ public final class RoomView {
         ruleVersion++;
     }
 
+    /** Applies the replacements of {@code erasureEvent}, which an earlier release may have stored without reading them. */
+    public void indexReplacements(StoredEvent erasureEvent) {
+        ruleVersion++;
+        new ReplacementIndexer(this, redactions.getReplacements()).handleErasureEvent(erasureEvent);
+    }
+
     /** The event may publish a decline that replaces a shown one. */
     void handleErasureEvent() {
         ruleVersion++;

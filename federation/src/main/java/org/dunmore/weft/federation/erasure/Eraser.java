@@ -145,6 +145,10 @@ public final class Eraser {
         expiryPulls = new ExpiryPulls(context, pulls, views, enforcer);
         pulls.addTopic(PullSubject.EXPIRY, expiryPulls);
         queueEarlierRedactions();
+        ReplacementScan.startScan(context, jobs, (room, event) -> {
+            views.apply(room).indexReplacements(event);
+            queueRedactionsOfOriginals(room, event);
+        });
         jobs.addJob(this::deleteObsoleteRows);
     }
 

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Replacement;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.Redactions;
@@ -65,6 +66,11 @@ final class RedactionAnnouncer {
         context.rooms()
                 .addTypeListener(
                         EventTypes.REDACTION, (room, _) -> getReview(room).scheduleReview());
+        context.rooms().addTypeListener(EventTypes.ERASURE, (room, event) -> {
+            if (!Replacement.parseBody(event.getBody()).isEmpty()) {
+                getReview(room).scheduleReview();
+            }
+        });
         context.rooms().addAppendListener(room -> {
             RoomReview review = reviews.get(room);
             if (review != null && review.frontier != room.getCurrentFrontier()) {
@@ -81,20 +87,23 @@ final class RedactionAnnouncer {
         getReview(room).subscriberNames.add(serverName);
     }
 
-    /** Reads {@code maxCount} redactions, from the one at {@code startPosition} on, or from the first if that is 0. */
+    /** Reads at most {@code maxCount} redactions and targets, from the one at {@code startPosition} on, or from the first if that is 0. */
     Page readPage(Room room, int startPosition, int maxCount) {
         List<Integer> positions = unconfirmedRedactions.listEntries(room, startPosition, maxCount + 1);
         Redactions redactions = views.apply(room).getRedactions();
         List<StoredEvent> targets = new ArrayList<>();
-        positions.stream().limit(maxCount).map(room::getEvent).forEach(redaction -> {
-            StoredEvent target = redactions.findTarget(redaction);
-            if (target != null
-                    && target.getErasureProof() == null
-                    && !Redactions.isByAuthor(redaction, target)
-                    && redactions.computeEffect(redaction, target) == Redactions.Effect.APPLIED) {
-                targets.add(target);
+        for (int position : positions.subList(0, Math.min(maxCount, positions.size()))) {
+            StoredEvent redaction = room.getEvent(position);
+            List<StoredEvent> hiddenEvents = redactions.listTargets(redaction).stream()
+                    .filter(target -> target.getErasureProof() == null
+                            && !Redactions.isByAuthor(redaction, target)
+                            && redactions.computeEffect(redaction, target) == Redactions.Effect.APPLIED)
+                    .toList();
+            if (targets.size() + hiddenEvents.size() > maxCount) {
+                return new Page(targets, position);
             }
-        });
+            targets.addAll(hiddenEvents);
+        }
         return new Page(targets, positions.size() > maxCount ? positions.getLast() : 0);
     }
 

@@ -38,9 +38,21 @@ final class ReissueConflicts {
     private static final List<String> AUTHORIZING_TYPES =
             List.of(EventTypes.POWER_LEVELS, EventTypes.JOIN_RULES, EventTypes.MEMBER);
 
+    /** The types that decide who may read or write. Only these justify an event in another user's name. */
+    private static final Set<String> ACCESS_TYPES = Set.of(
+            EventTypes.POWER_LEVELS,
+            EventTypes.JOIN_RULES,
+            EventTypes.MEMBER,
+            EventTypes.SEAL,
+            EventTypes.HISTORY_VISIBILITY,
+            EventTypes.ENCRYPTION,
+            "m.room.guest_access",
+            "m.room.retention",
+            "m.room.server_acl");
+
     /**
      * @param entry the only part of {@code event} that is undone, or null
-     * @param allowsSubstitute whether no other event than a duplicate can have canceled it
+     * @param allowsSubstitute whether another user than its sender may write it
      */
     record Change(StateEvent event, @Nullable LevelEntry entry, boolean allowsSubstitute) {}
 
@@ -69,6 +81,7 @@ final class ReissueConflicts {
     /** Maps each original to its copy, and each copy to its original. */
     private final Map<StateEvent, StateEvent> duplicates = new HashMap<>();
 
+    private final List<StateEvent> copies = new ArrayList<>();
     private final Past current;
     private final Past originalBranch;
     private final Past copyBranch;
@@ -84,7 +97,6 @@ final class ReissueConflicts {
         room = view.getRoom();
         graph = room.getStateGraph();
         this.originals = new HashSet<>(originals);
-        List<StateEvent> copies = new ArrayList<>();
         for (StateEvent original : originals) {
             EventId copyId = EventReissuer.findCopyId(store, room, original.getId());
             StoredEvent stored = room.getEvent(room.findPosition(Objects.requireNonNull(copyId)));
@@ -144,11 +156,22 @@ final class ReissueConflicts {
                 .filter(redaction -> {
                     List<StateEvent> revocations = listConcurrentRevocations(redaction);
                     return !revocations.isEmpty()
-                            && revocations.stream()
-                                    .map(duplicates::get)
-                                    .allMatch(duplicate -> duplicate != null && !isConcurrent(redaction, duplicate));
+                            && revocations.stream().allMatch(revocation -> isOrderedByDuplicate(redaction, revocation));
                 })
                 .toList();
+    }
+
+    /** A redaction that is no copy and follows none was written during a split, so an original does cancel it. */
+    private boolean isOrderedByDuplicate(StoredEvent redaction, StateEvent revocation) {
+        StateEvent duplicate = duplicates.get(revocation);
+        return duplicate != null
+                && !isConcurrent(redaction, duplicate)
+                && (!originals.contains(revocation)
+                        || includesCopy(redaction.getFrontierBefore())
+                        || !view.getRedactions()
+                                .getReplacements()
+                                .listOriginalIds(redaction)
+                                .isEmpty());
     }
 
     private @Nullable Change findUndoneEntry(List<String> name) {
@@ -161,7 +184,7 @@ final class ReissueConflicts {
         LevelEntry actual = current.entriesByName.get(name);
         return expected == null || Objects.equals(expected.level(), actual == null ? null : actual.level())
                 ? null
-                : new Change(expected.winner(), expected, allowsSubstitute(expected.winner(), winnerFinder));
+                : createChange(expected.winner(), expected, winnerFinder);
     }
 
     private @Nullable Change findUndoneEvent(List<String> key) {
@@ -171,7 +194,7 @@ final class ReissueConflicts {
         StateEvent actual = winnerFinder.apply(current);
         return expected == null || (actual != null && hasSameValue(actual, expected))
                 ? null
-                : new Change(expected, null, allowsSubstitute(expected, winnerFinder));
+                : createChange(expected, null, winnerFinder);
     }
 
     /** Returns the branch that decides a register, or null if an event without a duplicate has won it as after a split. */
@@ -188,9 +211,41 @@ final class ReissueConflicts {
         return earlier == null || copyBranch.includesEvent(earlier) ? null : originalBranch;
     }
 
-    private boolean allowsSubstitute(StateEvent event, Function<Past, @Nullable StateEvent> winnerFinder) {
-        return event.equals(winnerFinder.apply(copyBranch.includesEvent(event) ? withoutOriginals : withoutCopies))
-                && laterPowerEvents.stream().allMatch(later -> graph.includesEvent(later.getFrontierBefore(), event));
+    /**
+     * Returns null unless {@code event} wins without the duplicates. If it follows a copy, those are the originals. Otherwise they
+     * are the copies, because it is concurrent with the originals without any damage too.
+     */
+    private @Nullable Change createChange(
+            StateEvent event, @Nullable LevelEntry entry, Function<Past, @Nullable StateEvent> winnerFinder) {
+        Past reference = includesCopy(event.getFrontierAfter()) ? withoutOriginals : withoutCopies;
+        List<StateEvent> omittedEvents = laterPowerEvents.stream()
+                .filter(later ->
+                        !reference.includesEvent(later) && !graph.includesEvent(later.getFrontierBefore(), event))
+                .toList();
+        if (!event.equals(winnerFinder.apply(reference))
+                || omittedEvents.stream().anyMatch(later -> revokesRight(later, event))) {
+            return null;
+        }
+        return new Change(event, entry, omittedEvents.isEmpty() && ACCESS_TYPES.contains(event.getType()));
+    }
+
+    /** Returns whether {@code powerEvent} removes or demotes the sender of {@code event}, or closes the room to that join. */
+    private boolean revokesRight(StateEvent powerEvent, StateEvent event) {
+        String sender = event.getSender();
+        RoomState before = room.getState(powerEvent.getFrontierBefore());
+        RoomState after = room.getState(powerEvent.getFrontierAfter());
+        return switch (powerEvent.getType()) {
+            case EventTypes.MEMBER -> powerEvent.getStateKey().equals(sender);
+            case EventTypes.JOIN_RULES ->
+                event.getMembership() == Membership.JOIN && !after.getJoinRule().equals("public");
+            default ->
+                after.getPowerLevels().getUserLevel(sender)
+                        < before.getPowerLevels().getUserLevel(sender);
+        };
+    }
+
+    private boolean includesCopy(int frontier) {
+        return copies.stream().anyMatch(copy -> graph.includesEvent(frontier, copy));
     }
 
     /** An original that is erased before it wins lacks the content of its copy. */

@@ -51,6 +51,19 @@ final class ReissueReview {
         this.signer = signer;
         this.jobs = jobs;
         context.rooms().addDeletionListener(reviews::remove);
+        // A redaction erases the latest copy, and an original that is current still has the same text.
+        context.rooms().addErasureListener((room, position, _) -> {
+            StoredEvent event = room.getEvent(position);
+            if (event.isState()
+                    && signer.maySign(room, event)
+                    && !views.apply(room)
+                            .getRedactions()
+                            .getReplacements()
+                            .listOriginalIds(event)
+                            .isEmpty()) {
+                requestReview(room);
+            }
+        });
     }
 
     /** Call it when an original, a copy, an edit of an original or the row that links them may have appeared. */

@@ -27,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Writes again what the {@link ReissueConflicts} of a room have undone. Its sender does so if local and still authorized, and
- * otherwise the sender of a returned original, whose duplicate caused the conflict.
+ * otherwise, for a change of access or a redaction, the sender of a returned original.
  */
 final class SupersededState {
     private final NodeContext context;
@@ -64,7 +64,9 @@ final class SupersededState {
                 return true;
             }
         }
-        byte[] content = change.entry() != null ? encodeEntry(change.entry()) : readShownContent(event);
+        // A substitute does not repeat another user's reason.
+        boolean omitsText = usesSubstitute && event.getType().equals(EventTypes.MEMBER);
+        byte[] content = change.entry() != null ? encodeEntry(change.entry()) : readShownContent(event, omitsText);
         return authorEvent(
                 listSenders(event.getSender(), usesSubstitute), event.getType(), event.getStateKey(), content);
     }
@@ -127,9 +129,9 @@ final class SupersededState {
                 .filter(userId -> Identifiers.isUserOfServer(userId, context.getServerName()));
     }
 
-    private byte[] readShownContent(StateEvent event) {
+    private byte[] readShownContent(StateEvent event, boolean omitsText) {
         EventBody body = room.getEvent(event.getPosition()).getBody();
-        byte[] content = body.erasure() != null || view.isShownInFull(event.getPosition())
+        byte[] content = body.erasure() != null || (!omitsText && view.isShownInFull(event.getPosition()))
                 ? body.content()
                 : body.eraseContent(null).content();
         return content.length == 0 ? "{}".getBytes(UTF_8) : content;

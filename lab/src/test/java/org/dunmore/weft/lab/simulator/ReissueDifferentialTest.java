@@ -71,7 +71,7 @@ class ReissueDifferentialTest {
 
         setMembership(GAP_MEMBER, GAP_MEMBER, "join");
         setMembership(1, GAP_TARGET, "ban");
-        setState(2, "org.example.setting", "value", "destroyed");
+        setState(2, "m.room.server_acl", "value", "destroyed");
         fillSegment();
         IntStream.range(0, 40).forEach(_ -> sendRandomRequest(LOCAL_USER_COUNT));
         fillSegment();
@@ -106,7 +106,8 @@ class ReissueDifferentialTest {
         switch (random.nextInt(12)) {
             case 0, 1 -> sendText(sender);
             case 2, 3 -> changeRandomText(senderCount, false);
-            case 4 -> setState(random.nextInt(senderCount), "m.room.topic", "topic", "topic " + history.size());
+            // No other user repeats a setting that does not control access.
+            case 4 -> setState(random.nextInt(senderCount), "m.room.guest_access", "value", "value " + history.size());
             case 5 -> setState(sender, EventTypes.JOIN_RULES, "join_rule", random.nextBoolean() ? "public" : "invite");
             case 6, 7 -> {
                 int user = 1 + random.nextInt(REMOTE_MODERATOR);

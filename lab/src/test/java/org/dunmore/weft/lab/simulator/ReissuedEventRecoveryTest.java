@@ -158,6 +158,44 @@ class ReissuedEventRecoveryTest {
     }
 
     @Test
+    void departedServerHidesTheCopyOfARedactedOriginal() {
+        EventId copyId = listShownIds(0).getFirst();
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), server));
+        fixture.setMembership(2, 2, "leave");
+        simulation.runFor(30_000);
+        fixture.getServer(1).start();
+        fixture.awaitEvent(1, copyId);
+        simulation.runFor(1000);
+        assertThat(isShown(2, copyId)).isTrue();
+
+        fixture.redactEvent(1, originalId);
+        simulation.runFor(simulation.getErasureQuarantine().toMillis() - 1000);
+
+        assertThat(fixture.isErased(2, copyId)).isFalse();
+        assertThat(isShown(2, copyId)).isFalse();
+    }
+
+    /** Release 0.4.0 stores neither the rows of a replacement nor the marker of the scan. */
+    @Test
+    void upgradedMemberAppliesTheReplacementsThatItHasStored() {
+        EventId copyId = listShownIds(0).getFirst();
+        fixture.getServer(1).start();
+        simulation.runFor(60_000);
+        fixture.awaitConvergence(0, 1);
+        fixture.splitNetwork(1);
+        KeyValueStore disk = fixture.getServer(1).getProcess().disk;
+        Stream.of(Table.REDACTIONS, Table.EARLIER_REDACTIONS_QUEUED)
+                .forEach(table -> disk.listKeys(table.createKey()).forEach(disk::delete));
+        simulation.awaitResult(fixture.getUser(1).createRoom("invite"));
+        fixture.restartServer(1, _ -> {});
+        simulation.runFor(30_000);
+
+        fixture.redactEvent(1, originalId);
+
+        assertThat(isShown(1, copyId)).isFalse();
+    }
+
+    @Test
     @ExpectedToFail(value = "the reaction names the original", withExceptions = AssertionError.class)
     void reactionOfALateMemberReachesTheCopy() {
         EventId copyId = listShownIds(0).getFirst();

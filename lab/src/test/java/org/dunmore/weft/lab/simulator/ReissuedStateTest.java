@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DamageReport;
@@ -60,17 +61,24 @@ class ReissuedStateTest {
         simulation.runFor(1000);
         backup = server.takeSnapshot();
 
+        rebuildWithoutSecondSegment(fixture);
+        simulation.runFor(5000);
+    }
+
+    /** Heals the network, and returns once server 0 has sent the later events again. */
+    static void rebuildWithoutSecondSegment(Fixture fixture) {
+        Simulation simulation = fixture.simulation();
+        SimulatedServer server = fixture.getServer(0);
         server.getProcess()
                 .disk
                 .delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), SEGMENT_LENGTH));
-        simulation.awaitResult(owner.createRoom("invite"));
+        simulation.awaitResult(fixture.getUser(0).createRoom("invite"));
         fixture.restartServer(0, SalvageTest::rebuildStore);
         fixture.getNetwork().healNetwork();
         simulation.runUntil(
                 () -> DamageReport.countReports(server.getProcess().disk, DamageReport.Outcome.LOST) > 0,
                 300_000,
                 () -> "the gap is not final");
-        simulation.runFor(5000);
     }
 
     @Test
@@ -141,6 +149,30 @@ class ReissuedStateTest {
     }
 
     @Test
+    void noEventIsWrittenInAnotherNameForASetting() {
+        restoreBackup();
+
+        assertThat(fixture.getRoom(1).getStateGraph().listEventsOfKey(NAME, ""))
+                .isNotEmpty()
+                .allMatch(event -> event.getSender().equals(moderator.id()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "no replacement links a repeated event", withExceptions = AssertionError.class)
+    void redactionOfALaterTopicReachesItsRepetition() {
+        setState(TOPIC, "topic", "later");
+        EventId sourceId = requireNonNull(fixture.getRoom(0).getCurrentState().get(TOPIC, ""))
+                .getId();
+        restoreBackup();
+
+        fixture.redactEvent(0, sourceId);
+        simulation.runFor(60_000);
+
+        assertThat(readTopic()).doesNotContain("later");
+    }
+
+    @Test
+    @ExpectedToFail(value = "its sender is no longer authorized to repeat it", withExceptions = AssertionError.class)
     void actionOfAModeratorWhoWasDemotedAfterItStays() {
         requireNonNull(fixture.getRoom(0).getCurrentState().get(NAME, ""));
 

@@ -155,10 +155,11 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
                 new RedactionScan(context.server().store(), context.server().rooms());
         Set<Target> unconfirmed = new LinkedHashSet<>();
         ObjIntConsumer<Room> visitor = (room, position) -> {
-            StoredEvent target =
-                    context.clientApi().getView(room).getRedactions().findTarget(room.getEvent(position));
-            if (target != null && unconfirmed.size() < MAX_LISTED_EVENTS && isRedactedWithContent(room, target)) {
-                unconfirmed.add(new Target(room, target.getPosition()));
+            for (StoredEvent target :
+                    context.clientApi().getView(room).getRedactions().listTargets(room.getEvent(position))) {
+                if (unconfirmed.size() < MAX_LISTED_EVENTS && isRedactedWithContent(room, target)) {
+                    unconfirmed.add(new Target(room, target.getPosition()));
+                }
             }
         };
         return purger.repeatSlice(() -> scan.scanSlice(visitor), 1).thenApply(_ -> unconfirmed);
