@@ -50,7 +50,11 @@ public final class Redactions {
         this.revocations = revocations;
         replacements = new Replacements(store, room);
         byte[] prefix = Table.REDACTIONS.createKey(room.getNumber());
-        store.scanPrefix(prefix, (key, _) -> targets.addTarget(ByteReader.getLong(key, prefix.length)));
+        store.scanPrefix(prefix, (key, _) -> {
+            boolean hasCapacity = targets.addTarget(ByteReader.getLong(key, prefix.length));
+            replacements.inspectKey(key, prefix.length + EventId.BYTES, !hasCapacity);
+            return hasCapacity;
+        });
     }
 
     /**

@@ -21,6 +21,9 @@ record ReplacementIndexer(RoomView view, Replacements replacements) {
     }
 
     void handleRedaction(StoredEvent redaction) {
+        if (!replacements.hasRows()) {
+            return;
+        }
         EventId targetId = Contents.findRedactedId(redaction.getBody());
         if (targetId != null && replacements.namesOriginal(targetId)) {
             view.getRedactions().markRedactedCopies(targetId).forEach(this::retractIfHidden);

@@ -31,13 +31,26 @@ public final class Replacements {
     private final KeyValueStore store;
     private final Room room;
 
+    /** False in nearly every room, whose redactions then need no look-up here. */
+    private boolean hasRows;
+
     Replacements(KeyValueStore store, Room room) {
         this.store = store;
         this.room = room;
     }
 
+    /** Call it at the start for each {@code key} of the room's table, whose event ID ends at {@code idEndIndex}. If the scan stops early, a row can follow. */
+    void inspectKey(byte[] key, int idEndIndex, boolean stopsScan) {
+        hasRows |= stopsScan || (key.length > idEndIndex && ByteReader.getInt(key, idEndIndex) < 0);
+    }
+
+    boolean hasRows() {
+        return hasRows;
+    }
+
     /** Indexes {@code replacement}, which {@code erasureEvent} states. A server's first statement about an ID is final. */
     void addReplacement(StoredEvent erasureEvent, Replacement replacement) {
+        hasRows = true;
         addLink(erasureEvent, replacement.originalId(), COPY_ROW, replacement.copyId());
         addLink(erasureEvent, replacement.copyId(), ORIGINAL_ROW, replacement.originalId());
         int position = room.findPosition(replacement.originalId());
@@ -64,7 +77,7 @@ public final class Replacements {
 
     /** Returns whether {@code event} is a message that its origin has replaced. */
     boolean isReplaced(StoredEvent event) {
-        return isRedactable(event) && !event.isState() && isRecorded(event.getId(), getCertificate(event));
+        return hasRows && isRedactable(event) && !event.isState() && isRecorded(event.getId(), getCertificate(event));
     }
 
     /** Returns whether any server has stated a replacement of {@code originalId}. */
@@ -85,6 +98,9 @@ public final class Replacements {
     }
 
     private List<StoredEvent> listLinkedEvents(StoredEvent event, int rowKind) {
+        if (!hasRows) {
+            return List.of();
+        }
         return listLinkedIds(event, rowKind).stream()
                 .mapToInt(room::findPosition)
                 .filter(position -> position >= 0)
@@ -101,6 +117,9 @@ public final class Replacements {
     }
 
     private List<EventId> listLinkedIds(StoredEvent event, int rowKind) {
+        if (!hasRows) {
+            return List.of();
+        }
         List<EventId> linkedIds = new ArrayList<>();
         EventId id = event.getId();
         while (isRedactable(event) && linkedIds.size() < MAX_CHAIN_LENGTH) {

@@ -322,7 +322,11 @@ public final class RoomView {
     /** Applies the replacements of {@code erasureEvent}, which an earlier release may have stored without reading them. */
     public void indexReplacements(StoredEvent erasureEvent) {
         ruleVersion++;
-        new ReplacementIndexer(this, redactions.getReplacements()).handleErasureEvent(erasureEvent);
+        createReplacementIndexer().handleErasureEvent(erasureEvent);
+    }
+
+    ReplacementIndexer createReplacementIndexer() {
+        return new ReplacementIndexer(this, redactions.getReplacements());
     }
 
     /** The event may publish a decline that replaces a shown one. */

@@ -52,7 +52,7 @@ public final class ViewRegistry {
     }
 
     private ReplacementIndexer createIndexer(Room room) {
-        return new ReplacementIndexer(getView(room), new Replacements(store, room));
+        return getView(room).createReplacementIndexer();
     }
 
     private void notifyExpiryChange(Room room) {
