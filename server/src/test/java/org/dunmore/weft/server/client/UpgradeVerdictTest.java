@@ -5,6 +5,7 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,105 @@ class UpgradeVerdictTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(readValue(lastId, JOIN_RULES, "/join_rule")).isEqualTo("public");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"threshold", "promotion", "ban", "kick", "demotion"})
+    void revokedDecisionRefusesNoBan(String decision) {
+        User helper = addHelper();
+        federation.isolateServers();
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        setLevel(admin, roomId, helper, 0);
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, helper, "join");
+        switch (decision) {
+            case "threshold" -> setThreshold(helper, newId, "ban", 75);
+            case "promotion" -> setLevel(helper, newId, member, 50);
+            case "demotion" -> setLevel(helper, newId, moderator, 0);
+            default -> helper.changeMembership(newId, decision, moderator.id).assertOk();
+        }
+        federation.splitOff(north);
+        federation.awaitQuiescence();
+        assertThat(readMembership(newId, member)).isEqualTo("join");
+        federation.healSplit();
+
+        awaitMembership(newId, member, "ban");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"revoked", "canceled", "restricted"})
+    void earlierDecisionBindsInPlaceOfAnUndoneOne(String variant) {
+        User helper = addHelper();
+        if (variant.equals("canceled")) {
+            federation.splitOff(east);
+        } else {
+            federation.isolateServers();
+            setLevel(admin, roomId, helper, 0);
+        }
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, helper, "join");
+        setThreshold(creator, newId, "ban", variant.equals("restricted") ? 60 : 40);
+        if (variant.equals("canceled")) {
+            federation.awaitQuiescence();
+            federation.isolateServers();
+            setLevel(admin, newId, helper, 0);
+        }
+        setThreshold(helper, newId, "ban", 75);
+        federation.splitOff(north);
+        federation.awaitQuiescence();
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(readMembership(newId, member)).isEqualTo(variant.equals("restricted") ? "join" : "ban");
+    }
+
+    @Test
+    void refusedBanDoesNotRevokeTheBanThatRefusesIt() {
+        federation.splitOff(north);
+        admin.changeMembership(roomId, "ban", member.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, member, "join");
+        setLevel(creator, newId, member, 150);
+        member.changeMembership(newId, "ban", admin.id).assertOk();
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(readMembership(newId, member)).isEqualTo("join");
+        assertThat(readMembership(newId, admin)).isEqualTo("ban");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unbanRevivesNoInviteThatNeededNoCopy(boolean upgradesAgain) {
+        User invitee = west.registerUser("invitee");
+        federation.splitOff(east);
+        moderator.changeMembership(roomId, "invite", invitee.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        creator.changeMembership(newId, "invite", invitee.id).assertOk();
+        invitee.joinRoom(newId).assertOk();
+        federation.healSplit();
+        federation.awaitQuiescence();
+        String lastId = upgradesAgain ? upgradeAndMove(newId) : newId;
+        creator.changeMembership(lastId, "ban", invitee.id).assertOk();
+        creator.changeMembership(lastId, "unban", invitee.id).assertOk();
+        federation.awaitQuiescence();
+
+        assertThat(readMembership(lastId, invitee)).isEqualTo("leave");
+    }
+
+    /** Returns a new member on the creator's server, who outranks the moderator and may change the levels. */
+    private User addHelper() {
+        User helper = west.registerUser("helper");
+        creator.changeMembership(roomId, "invite", helper.id).assertOk();
+        helper.joinRoom(roomId).assertOk();
+        setLevel(creator, roomId, helper, 75);
+        federation.exchangeEvents();
+        return helper;
+    }
+
+    private String readMembership(String readRoomId, User user) {
+        return readValue(readRoomId, "m.room.member/" + user.id, "/membership");
     }
 
     @Test

@@ -11,11 +11,13 @@ import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.RetentionPolicies;
 import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which changes of a replaced room one of its replacements accepts. It refuses what its own users' decisions forbid: otherwise a
@@ -39,10 +41,13 @@ final class CopySource {
     private final Room room;
     private final CopyTarget target;
     private final Map<StateWrite, Boolean> verdicts = new HashMap<>();
+    private final @Nullable EntryMerger strictMerger;
     private int grantDepth;
 
-    CopySource(UpgradeGraph graph, Room room, Room replacement) {
+    /** The decisions that {@code strictMerger} revokes refuse nothing. If it is null, all decisions count. */
+    CopySource(UpgradeGraph graph, Room room, Room replacement, @Nullable EntryMerger strictMerger) {
         this.room = room;
+        this.strictMerger = strictMerger;
         index = graph.getIndex(room);
         target = new CopyTarget(graph, replacement);
     }
@@ -54,13 +59,16 @@ final class CopySource {
         }
         Boolean verdict = verdicts.get(write);
         if (verdict == null) {
-            grantDepth++;
             List<StateWrite> receipts = target.listFirstReceipts(write);
             Stream<StateWrite> copies = target.streamCopies(write).filter(copy -> !copy.followsAny(receipts));
-            verdict = grantDepth <= MAX_GRANT_DEPTH
-                    && ((receipts.isEmpty() && isPermitted(write, new TargetDecisions(target, null)))
-                            || isPermittedAtAny(write, Stream.concat(receipts.stream(), copies)));
-            grantDepth--;
+            grantDepth++;
+            try {
+                verdict = grantDepth <= MAX_GRANT_DEPTH
+                        && ((receipts.isEmpty() && isPermittedAt(write, null))
+                                || isPermittedAtAny(write, Stream.concat(receipts.stream(), copies)));
+            } finally {
+                grantDepth--;
+            }
             verdicts.put(write, verdict);
         }
         return verdict;
@@ -75,7 +83,14 @@ final class CopySource {
     }
 
     private boolean isPermittedAtAny(StateWrite write, Stream<StateWrite> copies) {
-        return copies.anyMatch(copy -> isPermitted(write, new TargetDecisions(target, copy)));
+        return copies.anyMatch(copy -> isPermittedAt(write, copy));
+    }
+
+    /** Only a refusal needs the checks of the decisions' own rights. */
+    private boolean isPermittedAt(StateWrite write, @Nullable StateWrite copy) {
+        return isPermitted(write, new TargetDecisions(target, copy, _ -> false))
+                || (strictMerger != null
+                        && isPermitted(write, new TargetDecisions(target, copy, strictMerger::isRevoked)));
     }
 
     private boolean isPermitted(StateWrite write, TargetDecisions decisions) {
@@ -96,11 +111,22 @@ final class CopySource {
                     .flatMap(target::streamUserLevels)
                     .toList();
             if ((isDiminished || userLevels.stream().anyMatch(decisions::isBinding))
-                    && senderLevel < requirement.level.applyAsLong(decisions.getStateAtCopy(userLevels.stream()))) {
+                    && senderLevel < decisions.readLevel(requirement, decisions.getStateAtCopy(userLevels.stream()))) {
                 return false;
             }
         }
-        return exceedsSealedServer(event, decisions.getStateAtCopy(Stream.empty()), senderLevel);
+        return !isServerSeal(event) || exceedsRemainingLevels(event, decisions, senderLevel);
+    }
+
+    /** Like {@link #exceedsSealedServer}, but without the levels that are revoked or canceled. */
+    private static boolean exceedsRemainingLevels(StateEvent seal, TargetDecisions decisions, long senderLevel) {
+        RoomState state = decisions.getStateAtCopy(Stream.empty());
+        String serverName = seal.getStateKey().substring(StateChange.SERVER_SEAL_PREFIX.length());
+        Requirement defaultRank = new Requirement(StateWrite.USERS_DEFAULT.name(), PowerLevels::getDefaultUserLevel);
+        return senderLevel > decisions.readLevel(defaultRank, state)
+                && state.getPowerLevels().listUsersAbove(senderLevel - 1).stream()
+                        .filter(userId -> Identifiers.isUserOfServer(userId, serverName))
+                        .allMatch(userId -> senderLevel > decisions.readLevel(createLevelRequirement(userId), state));
     }
 
     /** Returns true for an event that seals no server. */
@@ -136,7 +162,11 @@ final class CopySource {
         }
         StateEvent join = before.get(EventTypes.MEMBER, userId);
         // As in one room, a leave cancels no concurrent change.
-        if (join == null || userWrites.stream().anyMatch(decisions::precedesCopy)) {
+        StateWrite lastWrite =
+                userWrites.stream().filter(decisions::precedesCopy).findFirst().orElse(null);
+        if (join == null
+                || (lastWrite != null
+                        && !(lastWrite.admitsUser() && userWrites.stream().anyMatch(decisions::isRevoked)))) {
             return false;
         }
         StateWrite admission = new StateWrite(room, StateWrite.findAdmission(join));
@@ -146,10 +176,8 @@ final class CopySource {
     /** Returns the lowest level that a user has set in the replacement, or else that of a creator or of an accepted grant. */
     private long getSenderLevel(StateEvent event, RoomState before, TargetDecisions decisions) {
         LevelDocument.Entry entry = new LevelDocument.Entry(LevelDocument.USERS, event.getSender());
-        long latestLevel = decisions
-                .getLatestState(target.streamUserLevels(entry))
-                .getPowerLevels()
-                .getUserLevel(event.getSender());
+        long latestLevel = decisions.readLevel(
+                createLevelRequirement(event.getSender()), decisions.getLatestState(target.streamUserLevels(entry)));
         PowerLevels usedLevels = before.getPowerLevels();
         LevelDocument.Entry usedEntry = usedLevels.listsUser(event.getSender()) ? entry : StateWrite.USERS_DEFAULT;
         return Stream.of(entry, usedEntry)
@@ -239,10 +267,16 @@ final class CopySource {
     }
 
     private static Requirement createRankRequirement(String userId) {
+        Requirement user = createLevelRequirement(userId);
         return new Requirement(
-                state -> Math.min(state.getPowerLevels().getUserLevel(userId), PowerLevels.INFINITE - 1) + 1,
+                state -> Math.min(user.level.applyAsLong(state), PowerLevels.INFINITE - 1) + 1, user.entries, 1);
+    }
+
+    private static Requirement createLevelRequirement(String userId) {
+        return new Requirement(
+                state -> state.getPowerLevels().getUserLevel(userId),
                 List.of(new LevelDocument.Entry(LevelDocument.USERS, userId), StateWrite.USERS_DEFAULT),
-                1);
+                0);
     }
 
     private static boolean isServerSeal(StateEvent event) {

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.client.levels.LevelDocument;
@@ -37,6 +39,19 @@ final class CopyTarget {
 
     Stream<StateWrite> streamUserLevels(LevelDocument.Entry entry) {
         return index.streamLevelWrites(entry, _ -> true);
+    }
+
+    List<StateWrite> listLevelHeads(LevelDocument.Entry entry, Predicate<StateWrite> filter) {
+        return EntryMerger.listRoomHeads(index, CopiedRegister.createForEntry(entry), filter);
+    }
+
+    /** Returns the writes of {@code entry} that are valid in {@code state}, and canceled now. It is empty for a version without registers. */
+    Stream<StateWrite> streamCanceledLevels(LevelDocument.Entry entry, RoomState state) {
+        return LevelDocument.storesDeltas(room)
+                ? state.streamValidWrites(entry.section(), entry.name())
+                        .map(write -> new StateWrite(room, write.winner(), entry, write.level()))
+                        .filter(write -> !index.isValid(write))
+                : Stream.empty();
     }
 
     /** Returns whether the state from which this room was created had {@code write}, or a copy of it. */

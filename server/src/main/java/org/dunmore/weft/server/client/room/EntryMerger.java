@@ -29,6 +29,12 @@ final class EntryMerger {
     private final SenderRights rights;
 
     /**
+     * Finds the revoked decisions, which refuse nothing. In it, all decisions refuse, so a write cannot revoke the decision that refuses it,
+     * and no verdict depends on the order of the checks. Null in that merger itself.
+     */
+    private final @Nullable EntryMerger strictMerger;
+
+    /**
      * The value of a register.
      *
      * @param uncopiedRestrictions the restrictive heads that a write in the target would not follow. They need a copy even if it changes
@@ -37,7 +43,12 @@ final class EntryMerger {
     record Result(@Nullable StateWrite winner, List<StateWrite> uncopiedRestrictions) {}
 
     EntryMerger(UpgradeGraph graph) {
+        this(graph, new EntryMerger(graph, null));
+    }
+
+    private EntryMerger(UpgradeGraph graph, @Nullable EntryMerger strictMerger) {
         this.graph = graph;
+        this.strictMerger = strictMerger;
         rights = new SenderRights(graph, this);
     }
 
@@ -173,7 +184,7 @@ final class EntryMerger {
 
     CopySource getSource(Room room, Room replacement) {
         return sourcesByRooms.computeIfAbsent(
-                List.of(room, replacement), _ -> new CopySource(graph, room, replacement));
+                List.of(room, replacement), _ -> new CopySource(graph, room, replacement, strictMerger));
     }
 
     /** Returns whether {@code newer} follows {@code older}, which is a write of another room. */
@@ -187,7 +198,16 @@ final class EntryMerger {
         return (StateWrite.isOwnMembership(newer.event())
                         && (!RoomMoves.isMove(newer.room(), newer.event()) || isFollowedByJoin(older))
                         && (StateWrite.isOwnMembership(older.event()) || older.admitsUser()))
-                || isKnown(register, older, newer.room(), newer.event().getFrontierAfter());
+                || isKnown(register, older, newer.room(), newer.event().getFrontierAfter())
+                || (register.kind() == CopiedRegister.Kind.INVITATION
+                        && older.admitsUser()
+                        && followsReceipt(newer, older));
+    }
+
+    /** An invite gets a receipt in place of a copy if the room of {@code newer} has already invited or banned its user. */
+    private boolean followsReceipt(StateWrite newer, StateWrite invite) {
+        CopyTarget target = new CopyTarget(graph, newer.room());
+        return target.inheritsVerdict(invite) || newer.followsAny(target.listFirstReceipts(invite));
     }
 
     /** Returns whether {@code write} is a leave after which its user has joined that room again, and no later room refuses that. */

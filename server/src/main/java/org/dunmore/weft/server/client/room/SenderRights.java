@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
@@ -78,9 +79,15 @@ final class SenderRights {
             graph.budget.requireBudget();
             StateWrite pending = pendingWrites.getFirst();
             verdicts.remove(pending);
-            var _ = checkWrite(pending);
-            graph.budget.chargeChecks(checkCount);
-            checkCount = 0;
+            try {
+                var _ = checkWrite(pending);
+            } catch (CheckBudget.ExhaustedException e) {
+                deferredWrite = null;
+                throw e;
+            } finally {
+                graph.budget.chargeChecks(checkCount);
+                checkCount = 0;
+            }
             if (deferredWrite == null) {
                 pendingWrites.removeFirst();
             } else {
@@ -104,11 +111,15 @@ final class SenderRights {
         // The provisional verdict ends a cycle, which forged marks can form.
         verdicts.put(write, false);
         checkCount++;
-        boolean verdict = lacksRight(write) && !isRepeatedCopy(write);
+        boolean verdict;
+        try {
+            // The checks of the strict merger can exhaust the budget.
+            verdict = lacksRight(write) && !isRepeatedCopy(write);
+        } finally {
+            verdicts.remove(write);
+        }
         if (deferredWrite == null) {
             verdicts.put(write, verdict);
-        } else {
-            verdicts.remove(write);
         }
         return verdict;
     }
@@ -189,10 +200,15 @@ final class SenderRights {
         });
     }
 
-    /** Returns the level of the first of {@code entries} that has one for {@code author}, or else the default of the last. */
     private long readLevel(List<LevelDocument.Entry> entries, Author author) {
+        return selectFirstLevel(entries, entry -> findLevel(entry, author.room, author.frontier));
+    }
+
+    /** Returns the first level that {@code levelFinder} has for {@code entries}, or else the default of the last. */
+    static long selectFirstLevel(
+            List<LevelDocument.Entry> entries, Function<LevelDocument.Entry, @Nullable Long> levelFinder) {
         return entries.stream()
-                .map(entry -> findLevel(entry, author.room, author.frontier))
+                .map(levelFinder)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseGet(() -> LevelDocument.getDefaultLevel(entries.getLast()));
