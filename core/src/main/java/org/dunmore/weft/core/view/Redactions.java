@@ -34,6 +34,7 @@ public final class Redactions {
     private final RightRevocations revocations;
     private final Replacements replacements;
     private final TargetFilter targets = new TargetFilter();
+    private @Nullable Boolean hasPredecessor;
 
     /** Whether a redaction takes effect. */
     public enum Effect {
@@ -212,9 +213,18 @@ public final class Redactions {
         if (target == null || !isValid(room, redaction, target)) {
             return Effect.INVALID;
         }
-        boolean isCanceled =
-                !isByAuthor(redaction, target) && RedactionCancellations.isCanceled(room, redaction, target);
+        boolean isCanceled = !isByAuthor(redaction, target)
+                && hasPredecessor()
+                && RedactionCancellations.isCanceled(room, redaction, target);
         return isCanceled || isSuppressed(redaction, target) ? Effect.SUPPRESSED : Effect.APPLIED;
+    }
+
+    /** Only the replacement of an upgraded room has {@link RedactionCancellations}. */
+    private boolean hasPredecessor() {
+        if (hasPredecessor == null) {
+            hasPredecessor = RoomMoves.findPredecessorId(room) != null;
+        }
+        return hasPredecessor;
     }
 
     /** Returns the redactions of {@code target} that take effect, or would without {@link RedactionCancellations}. */
