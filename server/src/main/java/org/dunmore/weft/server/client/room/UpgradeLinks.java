@@ -64,7 +64,16 @@ final class UpgradeLinks {
     /** Null outside {@link #readWithCache}. */
     private @Nullable Map<Room, List<Tombstone>> tombstonesByRoom;
 
+    /** The results of {@link #findRemainingEvent} for the last room with a lineage of more than {@link #MAX_LINK_COUNT} events. */
+    private @Nullable LineageCache lineageCache;
+
     private record SubstituteKey(int roomNumber, EventId eventId) {}
+
+    private record LineageCache(int roomNumber, int roomLength, Map<StateEvent, StateEvent> remainingEvents) {
+        boolean isCurrent(Room room) {
+            return room.getNumber() == roomNumber && room.getLength() == roomLength;
+        }
+    }
 
     record Tombstone(StateEvent event, RoomId successorId) {}
 
@@ -72,7 +81,10 @@ final class UpgradeLinks {
         rooms = context.rooms();
         followedLinks = new ReplicatedTable(context, Table.UPGRADE_LINKS);
         this.views = views;
-        rooms.addDeletionListener(room -> predecessorIds.remove(room.getId()));
+        rooms.addDeletionListener(room -> {
+            predecessorIds.remove(room.getId());
+            lineageCache = null;
+        });
     }
 
     RoomView getView(Room room) {
@@ -138,24 +150,47 @@ final class UpgradeLinks {
                 : null;
     }
 
-    /** Returns the newest event in the lineage of {@code newest} that no {@linkplain WithdrawalRights exclusion} in the state of {@code frontier} cancels. */
+    /** Returns {@code newest}, or its {@linkplain #findRemainingEvent remaining event} if an exclusion in the state of {@code frontier} cancels it. */
     private @Nullable StateEvent skipExcludedEvents(Room room, @Nullable StateEvent newest, int frontier) {
-        List<StateEvent> lineage = Stream.iterate(newest, Objects::nonNull, StateEvent::getReplacedEvent)
-                .limit(MAX_LINK_COUNT)
-                .filter(event -> event.getType().equals(TOMBSTONE_TYPE) || wasEntitled(room, event))
-                .toList();
-        StateEvent remaining = null;
+        if (newest == null) {
+            return null;
+        }
+        StateEvent remaining = findRemainingEvent(room, newest);
+        return remaining.equals(newest) || isExcludedEvent(room, newest, remaining, frontier) ? remaining : newest;
+    }
+
+    /** Returns the newest event in the lineage of {@code newest} that no current {@linkplain WithdrawalRights exclusion} cancels. */
+    private StateEvent findRemainingEvent(Room room, StateEvent newest) {
+        Map<StateEvent, StateEvent> remainingEvents =
+                lineageCache != null && lineageCache.isCurrent(room) ? lineageCache.remainingEvents : new HashMap<>();
+        List<StateEvent> lineage = new ArrayList<>();
+        StateEvent ancestor = newest;
+        while (ancestor != null && !remainingEvents.containsKey(ancestor)) {
+            lineage.add(ancestor);
+            ancestor = ancestor.getType().equals(TOMBSTONE_TYPE)
+                    ? ancestor.getReplacedEvent()
+                    : findEntitledSubstitute(room, ancestor.getReplacedEvent());
+        }
+        StateEvent remaining = remainingEvents.get(ancestor);
         for (StateEvent event : lineage.reversed()) {
-            Tombstone link = remaining != null && WithdrawalRights.hasExclusion(room, remaining.getSender())
-                    ? parseTombstone(room, remaining, frontier)
-                    : null;
-            if (link == null
-                    || !new WithdrawalRights(this, room, link)
-                            .cancelsEvent(room.getEvent(event.getPosition()), frontier)) {
+            if (remaining == null || !isExcludedEvent(room, event, remaining, room.getCurrentFrontier())) {
                 remaining = event;
             }
+            remainingEvents.put(event, remaining);
         }
-        return remaining;
+        if (lineage.size() > MAX_LINK_COUNT) {
+            lineageCache = new LineageCache(room.getNumber(), room.getLength(), remainingEvents);
+        }
+        return Objects.requireNonNull(remaining);
+    }
+
+    /** Returns whether an exclusion by the sender of {@code tombstone}, in the state of {@code frontier}, cancels the later {@code event}. */
+    private boolean isExcludedEvent(Room room, StateEvent event, StateEvent tombstone, int frontier) {
+        Tombstone link = WithdrawalRights.hasExclusion(room, tombstone.getSender())
+                ? parseTombstone(room, tombstone, frontier)
+                : null;
+        return link != null
+                && new WithdrawalRights(this, room, link).cancelsEvent(room.getEvent(event.getPosition()), frontier);
     }
 
     /** Returns whether {@code userId} may upgrade {@code room}, and no exclusion would cancel that user's tombstone. */
@@ -342,12 +377,11 @@ final class UpgradeLinks {
         List<StateEvent> events = room.getStateGraph().listEventsOfKey(current.event.getType(), "");
         // A moderator can add any number of substitutes, so the range is centered on the current tombstone.
         int endIndex = Collections.binarySearch(events, current.event, Comparator.comparingInt(StateEvent::getIndex));
-        List<StateEvent> decisions = events
-                .subList(Math.max(0, endIndex - MAX_LINK_COUNT), Math.min(events.size(), endIndex + MAX_LINK_COUNT))
-                .stream()
+        List<StateEvent> decisions = Stream.concat(
+                        listRemainingEvents(room, events.subList(0, endIndex).reversed()).reversed().stream(),
+                        listRemainingEvents(room, events.subList(endIndex, events.size())).stream())
                 .filter(event -> (event.getType().equals(TOMBSTONE_TYPE) || wasEntitled(room, event))
                         && validity.isValid(event)
-                        && event.equals(skipExcludedEvents(room, event, room.getCurrentFrontier()))
                         && (findTombstone(room, event.getFrontierBefore()) == null || isWithdrawal(room, event)))
                 .toList();
         return decisions.stream()
@@ -355,6 +389,15 @@ final class UpgradeLinks {
                         .noneMatch(other -> room.getStateGraph().includesEvent(other.getFrontierBefore(), event)))
                 .map(event -> parseTombstone(room, event, room.getCurrentFrontier()))
                 .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Returns the first {@link #MAX_LINK_COUNT} of {@code events} that no exclusion cancels. */
+    private List<StateEvent> listRemainingEvents(Room room, List<StateEvent> events) {
+        return events.stream()
+                .filter(event -> (event.getType().equals(SUBSTITUTE_TYPE) && !wasEntitled(room, event))
+                        || event.equals(findRemainingEvent(room, event)))
+                .limit(MAX_LINK_COUNT)
                 .toList();
     }
 
@@ -375,7 +418,7 @@ final class UpgradeLinks {
     }
 
     /** If no member has the level for a tombstone, the administrators inherit the right. */
-    private static boolean mayUpgrade(RoomState state, String userId) {
+    static boolean mayUpgrade(RoomState state, String userId) {
         PowerLevels levels = state.getPowerLevels();
         return state.getMembership(userId) != Membership.BAN
                 && (hasTombstoneLevel(state, userId)

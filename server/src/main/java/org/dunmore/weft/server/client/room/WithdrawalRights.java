@@ -9,6 +9,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -43,7 +44,7 @@ record WithdrawalRights(UpgradeLinks links, Room room, UpgradeLinks.Tombstone to
         RoomView view = links.getView(room);
         StateEvent exclusion = newest.skipInLineage(listed -> view.isInPast(event, listed.getPosition()));
         for (int count = 0; exclusion != null && count < UpgradeLinks.MAX_LINK_COUNT; count++) {
-            if (readExcludedIds(exclusion).contains(event.getSender())) {
+            if (coversUser(exclusion, event.getSender(), event.getFrontierBefore())) {
                 return !isExempt(event.getSender());
             }
             if (room.getStateGraph().includesEvent(event.getFrontierBefore(), exclusion)) {
@@ -55,7 +56,37 @@ record WithdrawalRights(UpgradeLinks links, Room room, UpgradeLinks.Tombstone to
     }
 
     boolean isExcluded(String userId) {
-        return listExcludedIds().contains(userId) && !isExempt(userId);
+        StateEvent exclusion = room.getCurrentState().get(EXCLUSION_TYPE, getUpgraderId());
+        return exclusion != null && coversUser(exclusion, userId, room.getCurrentFrontier()) && !isExempt(userId);
+    }
+
+    /**
+     * Returns whether {@code exclusion} lists {@code userId}, or that user can owe the right to upgrade at {@code frontier} to a listed
+     * user. The right then counts only if it precedes the exclusion, or its grantor's does.
+     */
+    private boolean coversUser(StateEvent exclusion, String userId, int frontier) {
+        List<String> excludedIds = readExcludedIds(exclusion);
+        if (excludedIds.isEmpty() || excludedIds.contains(userId)) {
+            return !excludedIds.isEmpty();
+        }
+        int exclusionFrontier = exclusion.getFrontierBefore();
+        if (mayUpgradeAt(exclusionFrontier, userId)) {
+            return false;
+        }
+        StateGraph graph = room.getStateGraph();
+        List<StateEvent> levelEvents = graph.listEventsOfKey(EventTypes.POWER_LEVELS, "").stream()
+                .filter(event -> !graph.includesEvent(exclusionFrontier, event) && graph.includesEvent(frontier, event))
+                .toList();
+        return levelEvents.stream().anyMatch(event -> excludedIds.contains(event.getSender()))
+                && levelEvents.stream()
+                        .noneMatch(event -> !excludedIds.contains(event.getSender())
+                                && mayUpgradeAt(exclusionFrontier, event.getSender())
+                                && !mayUpgradeAt(event.getFrontierBefore(), userId)
+                                && mayUpgradeAt(event.getFrontierAfter(), userId));
+    }
+
+    private boolean mayUpgradeAt(int frontier, String userId) {
+        return UpgradeLinks.mayUpgrade(room.getState(frontier), userId);
     }
 
     private List<String> listExcludedIds() {
