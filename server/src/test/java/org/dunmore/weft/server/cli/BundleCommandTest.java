@@ -2,6 +2,7 @@ package org.dunmore.weft.server.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class BundleCommandTest extends FederationFixture {
@@ -264,21 +266,53 @@ class BundleCommandTest extends FederationFixture {
                 .isNotEmpty();
     }
 
-    @Test
-    void inviteeJoinsByAliasWithoutALink() throws Exception {
-        federation.addServer("south");
-        JsonClient bob = federation.registerUser("south", "bob");
-        disconnectSouth();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inviteeJoinsByAliasWithoutALink(boolean upgrades) throws Exception {
+        JsonClient bob = addDisconnectedUser();
         String roomId = alice.post("/createRoom", Map.of("room_alias_name", "ward", "invite", List.of("@bob:south")))
                 .get("room_id")
                 .stringValue();
-        importBundle("south", exportBundle("north", "south", "--certificate", directory.resolve("south/server.crt")));
-        if (!bob.get("/sync").at("/rooms/invite").toString().contains("#ward:north")) {
-            throw new IllegalStateException("bob has no invite that names #ward:north");
-        }
+        String expectedId = upgrades ? upgradeRoom(roomId) : roomId;
+        importAliasInvite(bob, expectedId);
 
         assertThat(bob.post("/join/%23ward:north", Map.of()).get("room_id").stringValue())
-                .isEqualTo(roomId);
+                .isEqualTo(expectedId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an alias that an upgrade has copied is unconfirmed", withExceptions = AssertionError.class)
+    void inviteeOfOnlyTheReplacementJoinsByAliasWithoutALink() throws Exception {
+        JsonClient bob = addDisconnectedUser();
+        String roomId = upgradeRoom(alice.post("/createRoom", Map.of("room_alias_name", "ward"))
+                .get("room_id")
+                .stringValue());
+        alice.post("/rooms/" + roomId + "/invite", Map.of("user_id", "@bob:south"));
+        importAliasInvite(bob, roomId);
+
+        assertThatCode(() -> bob.post("/join/%23ward:north", Map.of())).doesNotThrowAnyException();
+    }
+
+    private JsonClient addDisconnectedUser() throws Exception {
+        federation.addServer("south");
+        JsonClient bob = federation.registerUser("south", "bob");
+        disconnectSouth();
+        return bob;
+    }
+
+    private String upgradeRoom(String roomId) {
+        return alice.post("/rooms/" + roomId + "/upgrade", Map.of("new_version", "org.dunmore.weft.3"))
+                .get("replacement_room")
+                .stringValue();
+    }
+
+    private void importAliasInvite(JsonClient bob, String roomId) throws InterruptedException {
+        LocalFederation.waitUntil(
+                () -> alice.get("/rooms/" + roomId + "/members").toString().contains("@bob:south"));
+        importBundle("south", exportBundle("north", "south", "--certificate", directory.resolve("south/server.crt")));
+        if (!bob.get("/sync").at("/rooms/invite").path(roomId).toString().contains("#ward:north")) {
+            throw new IllegalStateException("bob has no invite that names #ward:north");
+        }
     }
 
     /** No server has an address, so only its seeds let south reach another. */

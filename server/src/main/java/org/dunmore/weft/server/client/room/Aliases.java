@@ -104,20 +104,17 @@ public final class Aliases {
     }
 
     /**
-     * Like {@link #resolveAlias}, but without an answer also tries the room of an invite that names {@code alias}. An invite
-     * does not show who added the alias, so {@code historyFetcher} first gets that room's history.
+     * Like {@link #resolveAlias}, but without an answer also tries the rooms of the invites that name {@code alias}. An invite
+     * does not show who added the alias, so {@code historyFetcher} first gets their histories.
      */
     CompletableFuture<ResolvedAlias> resolveAliasForJoin(
             String alias, String userId, Function<RoomId, CompletableFuture<Room>> historyFetcher) {
         return resolveAlias(alias, userId).exceptionallyCompose(failure -> {
-            RoomId roomId = isNotFound(failure) ? null : knownAliases.findInvitedRoomId(alias, userId);
-            if (roomId == null) {
-                return CompletableFuture.failedFuture(failure);
-            }
-            return historyFetcher
-                    .apply(roomId)
-                    .thenCompose(room -> knownAliases
-                            .findConfirmedRoom(alias, List.of(room))
+            List<RoomId> roomIds = isNotFound(failure) ? List.of() : knownAliases.listInvitedRoomIds(alias, userId);
+            List<CompletableFuture<Room>> fetches = roomIds.stream().map(historyFetcher).toList();
+            return CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new))
+                    .thenCompose(_ -> knownAliases
+                            .findConfirmedRoom(alias, fetches.stream().map(CompletableFuture::join).toList())
                             .map(confirmed -> CompletableFuture.completedFuture(describeRoom(confirmed)))
                             .orElseGet(() -> CompletableFuture.failedFuture(failure)));
         });

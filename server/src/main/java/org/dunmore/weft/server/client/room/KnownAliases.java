@@ -27,6 +27,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class KnownAliases {
     private static final int MAX_LINEAGE_LENGTH = 16;
 
+    /** Bounds the histories that one join fetches. Each upgrade adds an invite. */
+    private static final int MAX_INVITED_ROOM_COUNT = 4;
+
     /** Larger content may be a copy of an upgrade that had no space for its mark. */
     private static final int MAX_CONFIRMING_BYTES = 16 << 10;
 
@@ -54,9 +57,8 @@ final class KnownAliases {
                 .thenApply(_ -> rooms);
     }
 
-    /** Returns the room of the only pending invite of {@code userId} that lists {@code alias} and is from its server, or null. */
-    @Nullable
-    RoomId findInvitedRoomId(String alias, String userId) {
+    /** Returns the rooms of the pending invites of {@code userId} that list {@code alias} and are from its server, or none if too many do. */
+    List<RoomId> listInvitedRoomIds(String alias, String userId) {
         List<RoomId> roomIds = context.gateway().getInvites(userId).stream()
                 .filter(invite -> Identifiers.isUserOfServer(
                         invite.strippedState().getLast().sender(), Identifiers.getServerName(alias)))
@@ -65,7 +67,7 @@ final class KnownAliases {
                                 && listsAlias(Contents.parseContent(body), alias)))
                 .map(RoomGateway.RemoteInvite::roomId)
                 .toList();
-        return roomIds.size() == 1 ? roomIds.getFirst() : null;
+        return roomIds.size() <= MAX_INVITED_ROOM_COUNT ? roomIds : List.of();
     }
 
     static boolean claimsAlias(Room room, String alias) {
