@@ -194,7 +194,8 @@ final class ReadRights {
                         IntStream.of(
                                 grantedPositions.getOrDefault(serverName, -1),
                                 unknownRemovalPosition,
-                                room.getServers().findLastPositionOfDroppedServer(serverName)))
+                                room.getServers().findLastPositionOfDroppedServer(serverName),
+                                room.getServers().findLastPositionAfterRemoval(serverName)))
                 .filter(position -> position >= 0)
                 .distinct()
                 .sorted()

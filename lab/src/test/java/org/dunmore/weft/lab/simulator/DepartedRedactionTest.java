@@ -43,14 +43,7 @@ class DepartedRedactionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void eventIsShownAgainAfterItsRedactionIsCanceled(boolean restarts) {
-        setLevels(CREATOR, 50);
-        EventId targetId = fixture.sendMessage(AUTHOR);
-        leaveRoom();
-        fixture.splitNetwork(AUTHOR);
-        setLevels(AUTHOR, 0);
-        fixture.redactEvent(MODERATOR, targetId);
-        simulation.runFor(30_000);
-        assertThat(isShown(targetId)).isFalse();
+        EventId targetId = hideByCancelableRedaction();
 
         fixture.getNetwork().healNetwork();
         simulation.runFor(60_000);
@@ -58,6 +51,39 @@ class DepartedRedactionTest {
             fixture.restartServer(DEPARTED, _ -> {});
         }
         assertThat(isShown(targetId)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a restart loses the list of announced redactions", withExceptions = AssertionError.class)
+    void cancellationIsAnnouncedAfterARestartOfTheTopLevel() {
+        EventId targetId = hideByCancelableRedaction();
+
+        fixture.getNetwork().healNetwork();
+        fixture.splitNetwork(DEPARTED);
+        simulation.runFor(60_000);
+        assertThat(isShown(CREATOR, targetId)).isTrue();
+        List.of(CREATOR, MODERATOR, AUTHOR).forEach(index -> fixture.restartServer(index, _ -> {}));
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(120_000);
+
+        assertThat(isShown(targetId)).isTrue();
+    }
+
+    @Test
+    void wipedServerGetsItsReportBack() {
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        leaveRoom();
+        fixture.redactEvent(CREATOR, targetId);
+        simulation.runFor(30_000);
+        EventId reportId = fixture.getRoom(DEPARTED).getTipIds().getFirst();
+        assertThat(fixture.hasEvent(MODERATOR, reportId)).isTrue();
+
+        fixture.splitNetwork(CREATOR);
+        fixture.restartServer(DEPARTED, SimulatedServer::wipeDisk);
+        simulation.runFor(120_000);
+
+        assertThat(fixture.hasEvent(DEPARTED, reportId)).isTrue();
+        assertThat(isShown(targetId)).isFalse();
     }
 
     @Test
@@ -174,6 +200,19 @@ class DepartedRedactionTest {
         server.getProcess().runTask(() -> server.getNode().getRooms().authorErasure(room, report.createBody()));
         simulation.runFor(30_000);
         assertThat(room.getTipIds()).allMatch(id -> fixture.hasEvent(CREATOR, id) && fixture.hasEvent(AUTHOR, id));
+    }
+
+    /** Returns a message that the departed server hides, while the author's side of a split has demoted the moderator. */
+    private EventId hideByCancelableRedaction() {
+        setLevels(CREATOR, 50);
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        leaveRoom();
+        fixture.splitNetwork(AUTHOR);
+        setLevels(AUTHOR, 0);
+        fixture.redactEvent(MODERATOR, targetId);
+        simulation.runFor(30_000);
+        assertThat(isShown(targetId)).isFalse();
+        return targetId;
     }
 
     private void setLevels(int senderIndex, int moderatorLevel) {
