@@ -111,10 +111,15 @@ public final class Aliases {
             String alias, String userId, Function<RoomId, CompletableFuture<Room>> historyFetcher) {
         return resolveAlias(alias, userId).exceptionallyCompose(failure -> {
             List<RoomId> roomIds = isNotFound(failure) ? List.of() : knownAliases.listInvitedRoomIds(alias, userId);
-            List<CompletableFuture<Room>> fetches = roomIds.stream().map(historyFetcher).toList();
+            List<CompletableFuture<Room>> fetches =
+                    roomIds.stream().map(historyFetcher).toList();
             return CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new))
                     .thenCompose(_ -> knownAliases
-                            .findConfirmedRoom(alias, fetches.stream().map(CompletableFuture::join).toList())
+                            .findConfirmedRoom(
+                                    alias,
+                                    fetches.stream()
+                                            .map(CompletableFuture::join)
+                                            .toList())
                             .map(confirmed -> CompletableFuture.completedFuture(describeRoom(confirmed)))
                             .orElseGet(() -> CompletableFuture.failedFuture(failure)));
         });
