@@ -5,27 +5,28 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** A later decision in a replacement changes no verdict on a change of the old room. */
 @Tag("slow")
 class UpgradeVerdictTest extends UpgradeFixture {
     private static final String JOIN_RULES = "m.room.join_rules";
+    private static final String RECEIPT = "org.dunmore.weft.change_receipt";
 
     private final String roomId = createRoom(DEFAULT_VERSION, 100);
 
     @Test
     void laterDemotionRevivesNoRefusedBan() {
-        federation.splitOff(east);
-        moderator.changeMembership(roomId, "ban", member.id).assertOk();
-        String newId = upgradeRoom(creator, roomId);
-        setLevel(creator, newId, member, 50);
-        federation.healSplit();
-        federation.awaitQuiescence();
+        String newId = upgradeWithRefusedBan();
         putState(member, newId, TOPIC, "{'topic':'kept'}");
         setLevel(creator, newId, member, 0);
         federation.awaitQuiescence();
@@ -136,6 +137,94 @@ class UpgradeVerdictTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(readMembership(lastId, invitee)).isEqualTo("leave");
+    }
+
+    @Test
+    void clientCannotRedactAReceiptOrACancellation() {
+        federation.splitOff(north);
+        setLevel(admin, roomId, moderator, 0);
+        admin.changeMembership(roomId, "ban", member.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        setLevel(creator, newId, member, 100);
+        awaitMembership(newId, moderator, "join");
+        putState(creator, newId, RECEIPT + "/text", "{'body':'text'}");
+        federation.exchangeEvents();
+        redactState(moderator, newId, RECEIPT + "/text");
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        for (String type : List.of(RECEIPT, "org.dunmore.weft.redaction_cancellation")) {
+            assertThat(listRecords(newId, type)).as(type).isNotEmpty().allSatisfy(event -> {
+                String eventId = event.get("event_id").stringValue();
+                creator.put("/rooms/" + newId + "/redact/" + eventId + "/" + eventId, "{}")
+                        .assertError(403, "M_FORBIDDEN");
+            });
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "an erased receipt has no mark", withExceptions = AssertionError.class)
+    void erasureOfItsReceiptsRevivesNoRefusedBan() {
+        String newId = upgradeWithRefusedBan();
+        ApiFixture.runOnLoop(() -> {
+            for (ApiFixture server : List.of(west, east, north)) {
+                Room room = server.getRoom(newId);
+                IntStream.range(0, room.getLength())
+                        .filter(position -> room.getEvent(position).isState()
+                                && room.getEvent(position).getType().equals(RECEIPT))
+                        .forEach(position -> room.eraseContent(position, null));
+            }
+        });
+        setLevel(creator, newId, member, 0);
+        federation.awaitQuiescence();
+
+        assertThat(readMembership(newId, member)).isEqualTo("join");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the strict merger refuses the second revocation", withExceptions = AssertionError.class)
+    void decisionThatARestoredModeratorRevokesRefusesNoInvite() {
+        User helper = addHelper();
+        User invitee = west.registerUser("invitee");
+        setLevel(creator, roomId, moderator, 60);
+        setLevel(creator, roomId, member, 50);
+        creator.changeMembership(roomId, "invite", guest.id).assertOk();
+        federation.exchangeEvents();
+        guest.joinRoom(roomId).assertOk();
+        federation.exchangeEvents();
+        federation.isolateServers();
+        setLevel(admin, roomId, helper, 0);
+        setLevel(moderator, roomId, member, 0);
+        guest.changeMembership(roomId, "invite", invitee.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        List.of(helper, member).forEach(user -> awaitMembership(newId, user, "join"));
+        helper.changeMembership(newId, "ban", moderator.id).assertOk();
+        member.changeMembership(newId, "ban", guest.id).assertOk();
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(readMembership(newId, invitee)).isEqualTo("invite");
+    }
+
+    /** Returns a replacement that has promoted the member, and has refused a concurrent ban of that user. */
+    private String upgradeWithRefusedBan() {
+        federation.splitOff(east);
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        setLevel(creator, newId, member, 50);
+        federation.healSplit();
+        federation.awaitQuiescence();
+        return newId;
+    }
+
+    private List<JsonNode> listRecords(String readRoomId, String type) {
+        return creator.get("/rooms/" + readRoomId + "/messages?dir=b&limit=100")
+                .assertOk()
+                .get("chunk")
+                .valueStream()
+                .filter(event -> event.get("type").stringValue().equals(type)
+                        && !event.get("state_key").stringValue().equals("text"))
+                .toList();
     }
 
     /** Returns a new member on the creator's server, who outranks the moderator and may change the levels. */

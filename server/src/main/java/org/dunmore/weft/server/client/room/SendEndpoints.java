@@ -159,6 +159,23 @@ public final class SendEndpoints {
         if (target.isState() && UpgradeLinks.TOMBSTONE_TYPES.contains(target.getType())) {
             upgrades.requireRightInReplacement(room, userId);
         }
+        if (isUpgradeRecord(target)) {
+            throw MatrixException.createForbiddenError("events of the type " + target.getType()
+                    + " have no text, and their erasure could change the room's state");
+        }
+    }
+
+    /** Returns whether {@code event} is a receipt or a cancellation that has only the properties that servers write. */
+    private static boolean isUpgradeRecord(StoredEvent event) {
+        if (!event.isState()
+                || !(event.getType().equals(WriteIndex.RECEIPT_TYPE)
+                        || event.getType().equals(RedactionCancellations.EVENT_TYPE))) {
+            return false;
+        }
+        ObjectNode content = Contents.parseContent(event.getBody());
+        return content.has(CopyMark.PROPERTY)
+                && content.remove(List.of(CopyMark.PROPERTY, RedactionCancellations.CANCELED))
+                        .isEmpty();
     }
 
     private CompletableFuture<Response> sendState(Request request, Session session) {
