@@ -261,6 +261,8 @@ class UpgradeRevocationTest extends UpgradeFixture {
         awaitValue(oldId, EXCLUSION + creator.id, "/users/0", admin.id);
         setLevel(creator, newId, admin, 100);
         awaitValue(oldId, EXCLUSION + creator.id, "/users/0", "");
+        // The creator's server can write the empty exclusion after the last exchange of awaitValue.
+        federation.exchangeEvents();
         putState(admin, oldId, TOMBSTONE, "{}");
         federation.exchangeEvents();
         setLevel(creator, newId, admin, 0);
