@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +60,9 @@ final class UploadArchiver {
 
     /** The uploads of this run, which precede the backlog. Users take turns, each with the latest first. */
     private final SequencedMap<String, ArrayDeque<Cursor>> newUploadsByUser = new LinkedHashMap<>();
+
+    /** What the begun copies still need. No other file may take that space, or none of them might be completed. */
+    private final Map<MediaId, Integer> reservedBytesById = new HashMap<>();
 
     private long intervalStartMillis;
     private long intervalByteCount;
@@ -148,6 +152,7 @@ final class UploadArchiver {
         boolean complete = archive.isComplete(id);
         setUnarchived(id, !complete && ledger.findEntry(id) != null);
         if (complete) {
+            reservedBytesById.remove(id);
             var _ = restorer.restoreIfMissing(id);
         }
     }
@@ -240,7 +245,11 @@ final class UploadArchiver {
     private boolean hasSpace(UploadLedger.Entry entry, Cursor cursor) {
         if (archive.findHeader(cursor.id) == null) {
             cursor.offset = 0;
-            return shares.admitsUpload(entry, service.isCitedInSingleServerRoom(cursor.id), budget.getFreeBytes());
+            long reservedBytes = reservedBytesById.values().stream()
+                    .mapToLong(Integer::longValue)
+                    .sum();
+            return shares.admitsUpload(
+                    entry, service.isCitedInSingleServerRoom(cursor.id), budget.getFreeBytes(), reservedBytes);
         }
         cursor.offset = archive.findMissingOffset(cursor.id, cursor.offset);
         return entry.chargedBytes() - cursor.offset <= budget.getFreeBytes();
@@ -260,6 +269,7 @@ final class UploadArchiver {
         if (header != null) {
             shares.recordChange(header, -1);
         }
+        reservedBytesById.remove(id);
         archive.deleteUpload(id);
     }
 
@@ -280,6 +290,7 @@ final class UploadArchiver {
                 .handle((_, failure) -> {
                     if (failure != null) {
                         // The file is missing or damaged, and must not block the others.
+                        reservedBytesById.remove(id);
                         skipFile(cursor);
                     }
                     return failure == null;
@@ -295,7 +306,9 @@ final class UploadArchiver {
             archive.putBlock(header, offset, block);
             budget.recordAppend(block.length);
             intervalByteCount += block.length;
+            reservedBytesById.put(cursor.id, header.manifest().length() - offset - block.length);
             if (offset + block.length >= header.manifest().length()) {
+                reservedBytesById.remove(cursor.id);
                 skipFile(cursor);
                 reviewUpload(cursor.id);
             }

@@ -24,9 +24,11 @@ final class UploadShares {
         this.archive = archive;
     }
 
-    /** Returns whether the file of {@code entry} may enter a log that takes {@code freeBytes} more. */
-    boolean admitsUpload(UploadLedger.Entry entry, boolean isInSingleServerRoom, long freeBytes) {
-        long usedBytes = archive.store().getIndex().getUploadBytes();
+    /** Returns whether the file of {@code entry} may enter a log that takes {@code unwrittenBytes} more, of which begun copies need {@code pendingBytes}. */
+    boolean admitsUpload(
+            UploadLedger.Entry entry, boolean isInSingleServerRoom, long unwrittenBytes, long pendingBytes) {
+        long usedBytes = archive.store().getIndex().getUploadBytes() + pendingBytes;
+        long freeBytes = unwrittenBytes - pendingBytes;
         long reservedBytes = isInSingleServerRoom ? 0 : Math.min(RESERVED_BYTES, (usedBytes + freeBytes) / 2);
         long remainingBytes = freeBytes - reservedBytes - entry.chargedBytes();
         long maxStoredBytes = FREE_SPACE_FACTOR * remainingBytes - entry.chargedBytes();
