@@ -106,7 +106,7 @@ final class MediaResponder implements Connection.StreamWorker {
         UncitedFiles uncitedFiles = context.rights().getUncitedFiles();
         MediaId id = reference.mediaId();
         String peerName = connection.getPeer().getName();
-        if (reference.equals(MediaMessage.Reference.createUncited(id))
+        if (reference.equals(MediaMessage.Reference.createLostUpload(id))
                 && uncitedFiles.mayReturnFile(id, peerName, context.node().getServerName())) {
             // The uploader's server has lost the file.
             readFile(request, () -> sendStatus(request, Status.UNAVAILABLE));

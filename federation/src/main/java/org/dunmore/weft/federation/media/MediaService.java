@@ -394,7 +394,7 @@ public final class MediaService {
             Citation citation = new Citation(id, room, event.getPosition());
             if (isIndexed.test(citation)
                     || !citation.isOwnStatement()
-                    || (encryptedIds.contains(id) && (uncitedFiles.isUncitedUpload(id) || !hasCitation(id)))) {
+                    || (encryptedIds.contains(id) && uncitedFiles.mayBeAppAttachment(id))) {
                 continue;
             }
             boolean isVerified = context.rights().needsNoOriginal(citation);

@@ -89,11 +89,7 @@ final class UncitedFiles {
     /** Call it for each verified citation. */
     void recordCitation(Citation citation) {
         MediaId id = citation.mediaId();
-        boolean isEncrypted = citation.room()
-                .getEvent(citation.position())
-                .getLocalPackedBody()
-                .type()
-                .equals(EventTypes.ENCRYPTED);
+        boolean isEncrypted = isEncrypted(citation);
         byte[] key = createKey(Table.CITED_UPLOADS, id);
         byte[] usage = store.get(key);
         if (isUpload(id) && (usage == null || (!isEncrypted && !endsRight(usage)))) {
@@ -152,6 +148,22 @@ final class UncitedFiles {
                                         && citation.room().getServers().isJoined(serverName)
                                         && citation.room().getServers().isJoined(ownName)
                                         && !citation.room().isWithheldFrom(serverName)));
+    }
+
+    /** Returns whether no citation shows that the file is the web client's. An unverified one may be another forward. */
+    boolean mayBeAppAttachment(MediaId id) {
+        return isUncitedUpload(id)
+                || (!index.hasVerifiedCitation(id)
+                        && index.listCitationsAfter(id, null, MAX_EXAMINED_CITATIONS).stream()
+                                .noneMatch(UncitedFiles::isEncrypted));
+    }
+
+    private static boolean isEncrypted(Citation citation) {
+        return citation.room()
+                .getEvent(citation.position())
+                .getLocalPackedBody()
+                .type()
+                .equals(EventTypes.ENCRYPTED);
     }
 
     boolean hasCitation(MediaId id) {

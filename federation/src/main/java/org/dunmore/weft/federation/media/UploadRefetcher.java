@@ -39,7 +39,7 @@ final class UploadRefetcher {
                 .mapToObj(index -> names.get(Math.floorMod(startIndex + index, names.size())))
                 .filter(name -> !name.equals(requesterName))
                 .map(name -> fetcher.fetchFile(
-                        new DirectFetcher.Target(MediaMessage.Reference.createUncited(id), name, Long.MAX_VALUE),
+                        new DirectFetcher.Target(MediaMessage.Reference.createLostUpload(id), name, Long.MAX_VALUE),
                         requesterName,
                         timeoutMillis))
                 .toList();

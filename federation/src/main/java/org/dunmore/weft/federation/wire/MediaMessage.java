@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.wire;
 
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 
@@ -12,6 +13,11 @@ public sealed interface MediaMessage {
         /** Returns the reference of a requester that knows only the file's ID. */
         public static Reference createUncited(MediaId mediaId) {
             return new Reference(new RoomId(EventId.ZERO), EventId.ZERO, mediaId);
+        }
+
+        /** Returns the reference with which a server seeks its own lost upload. Its answer shows no right of a user. */
+        public static Reference createLostUpload(MediaId mediaId) {
+            return new Reference(new RoomId(EventId.ZERO), EventId.read(new ByteReader(mediaId.toBytes())), mediaId);
         }
     }
 

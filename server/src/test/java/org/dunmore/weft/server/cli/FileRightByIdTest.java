@@ -134,6 +134,19 @@ class FileRightByIdTest extends FederationFixture {
     }
 
     @Test
+    void nameOfAMemberServerInTheUriGivesNoRight() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(200);
+        JsonClient stranger = federation.registerUser("north", "stranger");
+
+        assertThat(downloadFile(stranger, uri.replace("north", "south")).statusCode())
+                .isEqualTo(404);
+    }
+
+    @Test
     void forwardOfAnUnopenedEncryptedAttachmentOutlastsItsOriginal() throws Exception {
         JsonClient bob = addSouth();
         String uri = uploadFile(alice, CONTENT);
