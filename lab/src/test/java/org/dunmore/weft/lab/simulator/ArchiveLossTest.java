@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.EvictedHistory;
 import org.dunmore.weft.core.graph.Room;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loss of one archive's disk loses no message, and the loss of all archives blocks nothing that the members can serve. */
 @Tag("slow")
@@ -147,6 +149,29 @@ class ArchiveLossTest extends EvictionFixture {
         simulation.runFor(120_000);
 
         assertThat(getHostedBytes(ARCHIVE_INDEX)).isPositive().isEqualTo(hostedBytes);
+    }
+
+    /** Only one of 13 rooms has chunks that the backup lacks. Each restore draws another sample. */
+    @Test
+    @ExpectedToFail(value = "a new connection samples one random room", withExceptions = AssertionError.class)
+    void restoredArchiveIsFilledWhenItConnects() {
+        startWithArchives(2);
+        for (int index = 0; index < 12; index++) {
+            RoomId roomId = simulation.createRoom(simulation.selectServers(0, 1));
+            simulation.awaitResult(fixture.getUser(0).sendMessages(roomId, 3 * EvictedHistory.SEGMENT_LENGTH, 10));
+            simulation.awaitConvergence(roomId, simulation.selectServers(0, 1));
+        }
+        evictHistory(0);
+        SimulatedServer.Snapshot backup = fixture.getServer(ARCHIVE_INDEX).takeSnapshot();
+        createEvictedHistory();
+        long hostedBytes = getHostedBytes(ARCHIVE_INDEX);
+
+        for (int index = 0; index < 5; index++) {
+            fixture.restartServer(ARCHIVE_INDEX, server -> server.restoreBackup(backup));
+            simulation.runFor(120_000);
+
+            assertThat(getHostedBytes(ARCHIVE_INDEX)).as("hosted bytes").isEqualTo(hostedBytes);
+        }
     }
 
     private void startWithArchives(int archiveCount) {

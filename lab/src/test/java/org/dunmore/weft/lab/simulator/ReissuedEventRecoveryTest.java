@@ -33,8 +33,8 @@ class ReissuedEventRecoveryTest {
 
     ReissuedEventRecoveryTest() {
         simulation.enableServerLogs();
-        simulation.disableEventChecks();
         fixture = Fixture.createFixture(simulation, 2);
+        simulation.disableEventChecks();
         new LogOwner(simulation, server).putRows(0, 1, "account");
         simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 50)));
         fixture.sendMessages(0, SEGMENT_LENGTH - fixture.getRoom(0).getLength());
@@ -58,8 +58,6 @@ class ReissuedEventRecoveryTest {
         acceptLoss();
         assertThat(DamageReport.countReports(server.getProcess().disk, DamageReport.Outcome.LOST))
                 .isOne();
-        // The checker does not know that a redaction of an original applies to its copy.
-        listShownIds(0).forEach(simulation.checker.erasures::exemptEvent);
     }
 
     @Test
@@ -126,6 +124,7 @@ class ReissuedEventRecoveryTest {
     /** The redaction stands for one that a backup returns from a second gap. */
     @Test
     void redactionOfAnOriginalRemovesItsCopy() {
+        exemptCopyFromErasureCheck();
         fixture.splitNetwork(0);
         fixture.restartServer(0, stopped -> stopped.restoreBackup(intactBackup));
         simulation.runFor(30_000);
@@ -139,6 +138,7 @@ class ReissuedEventRecoveryTest {
 
     @Test
     void redactionOfALateMemberHidesTheCopyAtOnceAndErasesItAfterTheQuarantine() {
+        exemptCopyFromErasureCheck();
         EventId copyId = listShownIds(0).getFirst();
         fixture.splitNetwork(1);
         fixture.getServer(1).start();
@@ -160,7 +160,7 @@ class ReissuedEventRecoveryTest {
     @Test
     void departedServerHidesTheCopyOfARedactedOriginal() {
         EventId copyId = listShownIds(0).getFirst();
-        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), server));
+        joinRoomFromReplica();
         fixture.setMembership(2, 2, "leave");
         simulation.runFor(30_000);
         fixture.getServer(1).start();
@@ -240,7 +240,7 @@ class ReissuedEventRecoveryTest {
     @Test
     void membersShowNoOriginalWhileItsOriginIsDown() {
         EventId copyId = listShownIds(0).getFirst();
-        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), server));
+        joinRoomFromReplica();
         server.kill();
         List<Boolean> shownAtArrival = new ArrayList<>();
         fixture.getServer(2)
@@ -260,7 +260,7 @@ class ReissuedEventRecoveryTest {
     @Test
     void replacementHidesNoMessageOfAnotherServer() {
         EventId copyId = listShownIds(0).getFirst();
-        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), server));
+        joinRoomFromReplica();
         EventId redactedId = fixture.sendMessage(2);
         fixture.redactEvent(2, redactedId);
 
@@ -307,6 +307,17 @@ class ReissuedEventRecoveryTest {
         assertThat(receivedContents)
                 .as("the contents that server 1 received")
                 .noneMatch(content -> content.contains("text"));
+    }
+
+    /** The restart ends the event checks of server 2, which fail for events that an unchecked server has written. */
+    private void joinRoomFromReplica() {
+        fixture.restartServer(2, _ -> {});
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), server));
+    }
+
+    /** The checker does not know that a redaction of an original applies to its copy. */
+    private void exemptCopyFromErasureCheck() {
+        listShownIds(0).forEach(simulation.checker.erasures::exemptEvent);
     }
 
     private EventId sendChild(int serverIndex, String relationType) {

@@ -228,17 +228,44 @@ class OutdatedDiskTest extends FederationFixture {
     @Test
     void restoreInASplitKeepsTheReceiptsOfAnotherServer() throws Exception {
         runOn("north", "backup", directory.resolve("backup"));
-        String eventId = bob.sendRequest(
-                        "PUT", "/rooms/" + roomId + "/send/m.room.message/read", Map.of("body", "read"))
-                .path("event_id")
-                .asString();
-        bob.post("/rooms/" + roomId + "/receipt/m.read/" + eventId, Map.of());
-        waitUntil(() -> hasReceiptOfBob(eventId));
+        String eventId = sendMessageAndReceipt("read");
         federation.stopServer("south");
 
         restoreNorth();
 
         waitUntil(() -> hasReceiptOfBob(eventId));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the backup's receipt overwrites the one that the first restore has kept",
+            withExceptions = AssertionError.class)
+    void secondRestoreWithoutAStartKeepsTheReceiptsOfAnotherServer() throws Exception {
+        sendMessageAndReceipt("first");
+        runOn("north", "backup", directory.resolve("backup"));
+        String eventId = sendMessageAndReceipt("second");
+        federation.stopServer("south");
+        federation.stopServer("north");
+
+        runOn("north", "restore", directory.resolve("backup"));
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+
+        for (int attempt = 0; attempt < 30 && !hasReceiptOfBob(eventId); attempt++) {
+            Thread.sleep(100);
+        }
+        assertThat(hasReceiptOfBob(eventId)).as("north has the latest receipt").isTrue();
+    }
+
+    /** Returns the ID of a new message of bob, once north has his receipt for it. */
+    private String sendMessageAndReceipt(String text) throws InterruptedException {
+        String eventId = bob.sendRequest(
+                        "PUT", "/rooms/" + roomId + "/send/m.room.message/" + text, Map.of("body", text))
+                .path("event_id")
+                .asString();
+        bob.post("/rooms/" + roomId + "/receipt/m.read/" + eventId, Map.of());
+        waitUntil(() -> hasReceiptOfBob(eventId));
+        return eventId;
     }
 
     private boolean hasReceiptOfBob(String eventId) {
