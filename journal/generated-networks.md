@@ -45,6 +45,8 @@ A bulk transfer beside hundreds of small flows was not compared.
 It was stopped after 144 networks, which took 72 CPU-seconds on average. They are the seeds 810001 to 810144.
 None broke P4. 11 missed the heal target, 10 the byte guard and 74 the delivery guard. The earlier rate of 9 in 1,000 would give no break in about a quarter of such samples.
 
+A second sweep, from the seed 810145, ran at 7320c3be for 108 minutes at idle priority, and was stopped after 370 networks. None broke P4. 40 missed the heal target, 23 the byte guard and 205 the delivery guard. It preceded the changes to packs and to the directory.
+
 `scenarios/camps.json` with the seeds 4701 to 4703 and `--fill-rate 4000` healed in 126, 121 and 124 s in the simulator, for bounds of 119, 121 and 112 s, so two broke P4.
 In those two, duplicates are under 1% of the slowest uplink. The gap has about half of it, and headers, acknowledgements, live events and control messages have most of the rest.
 
