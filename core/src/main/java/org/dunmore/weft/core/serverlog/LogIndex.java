@@ -73,6 +73,7 @@ public final class LogIndex {
     private long recordCount;
     private long byteCount;
     private long uploadBytes;
+    private long deletedUploadBytes;
     private long queuedBytes;
     private long lastDeletionNumber;
 
@@ -186,6 +187,13 @@ public final class LogIndex {
         return uploadBytes;
     }
 
+    /** Returns the bytes of the chunks of uploads that were deleted since the previous call, or since the start. */
+    public long takeDeletedUploadBytes() {
+        long result = deletedUploadBytes;
+        deletedUploadBytes = 0;
+        return result;
+    }
+
     public long getBytesWithoutUploads() {
         return byteCount - uploadBytes;
     }
@@ -296,6 +304,7 @@ public final class LogIndex {
     private void addToSubtotals(Entry entry, long sign) {
         if (Table.UPLOAD_CHUNKS.containsKey(entry.key)) {
             uploadBytes += sign * entry.byteCount;
+            deletedUploadBytes += sign < 0 ? entry.byteCount : 0;
         } else if (ConsumedChunks.isQueuedMessage(entry.key)) {
             queuedBytes += sign * entry.byteCount;
         }

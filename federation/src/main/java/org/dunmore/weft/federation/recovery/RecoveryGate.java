@@ -14,6 +14,11 @@ public interface RecoveryGate {
         return isReady(roomId);
     }
 
+    /** Returns whether events on this disk, which may redact or ban, await their import into {@code roomId}, or any room if it is null. */
+    default boolean isSalvaging(@Nullable RoomId roomId) {
+        return false;
+    }
+
     /** Like {@link #isServing}, but false under pending restrictions: the server must not act by itself on an outdated state. */
     boolean isReady(@Nullable RoomId roomId);
 

@@ -539,7 +539,8 @@ public final class RoomRecovery implements RecoveryGate {
         salvageImporter = importer;
     }
 
-    private boolean isSalvaging(@Nullable RoomId roomId) {
+    @Override
+    public boolean isSalvaging(@Nullable RoomId roomId) {
         return (salvageImporter != null && salvageImporter.blocksAnswers(roomId))
                 || (roomId != null && importsTail.test(roomId));
     }

@@ -105,6 +105,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private boolean hasReportedAllAnswers;
 
     private boolean mergingInbox;
+
+    /** Whether the inbox has only chunks of uploads left. It is null unless a full disk has paused the merge. */
+    private @Nullable Boolean inboxHasOnlyUploads;
+
     private long firstDeliveryMillis = Scheduler.NEVER;
     private long nextSelectionMillis = Scheduler.DISTANT_PAST;
     private long lastConnectedMillis = Scheduler.DISTANT_PAST;
@@ -131,7 +135,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 replicator,
                 outbox,
                 this::detectReturnedEvents);
-        uploadBudget = new UploadBudget(context, replicas.values(), replicator::getLastBulkMillis);
+        uploadBudget = new UploadBudget(context, replicas.values(), replicator::getLastBulkMillis, () -> mergingInbox);
         lastSource = peers.getDirectory().getPeer(context.getServerName());
         alarm = new Alarm(scheduler, this::advanceLog);
         deferralAlarm = new Alarm(scheduler, this::releaseDeferredChanges);
@@ -200,7 +204,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     @Override
     public boolean areRoomsReady() {
-        return !isSearching() && !awaitsAnyReplica(true) && !archive.isImporting() && !mergingInbox;
+        return !isSearching() && !awaitsAnyReplica(true) && !archive.isImporting() && !isMergingRooms();
     }
 
     @Override
@@ -310,7 +314,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private boolean isReturning() {
         return hasUnreturnedRecords()
                 || archive.isImporting()
-                || mergingInbox
+                || isMergingRooms()
                 || completeness.listAwaitedNames().stream()
                         .map(peers.getDirectory()::findPeer)
                         .anyMatch(peer -> peer != null && peer.isConnected());
@@ -330,10 +334,18 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         recovery.detectReturnedEvents(lastSource, roomId);
     }
 
+    /** Returns whether the inbox may hold chunks of rooms or of to-device messages. */
+    private boolean isMergingRooms() {
+        return mergingInbox && !Boolean.TRUE.equals(inboxHasOnlyUploads);
+    }
+
     private void mergeInbox() {
         boolean hasStorage = peers.isStorageAvailable();
         mergingInbox = hasStorage ? LogInbox.mergeRecords(store) : LogInbox.mergeRows(store);
         if (mergingInbox) {
+            if (!hasStorage && inboxHasOnlyUploads == null) {
+                inboxHasOnlyUploads = LogInbox.streamChunkKeys(store).allMatch(Table.UPLOAD_CHUNKS::containsKey);
+            }
             scheduler.scheduleAction(scheduler.getNow() + (hasStorage ? 1 : BUSY_INTERVAL_MILLIS), this::mergeInbox);
         }
     }

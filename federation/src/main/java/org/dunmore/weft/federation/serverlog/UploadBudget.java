@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.serverlog;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -23,11 +24,17 @@ public final class UploadBudget {
     private final NodeContext context;
     private final Collection<Replica> replicas;
     private final LongSupplier lastBulkMillis;
+    private final BooleanSupplier mergingInbox;
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
     private long unconfirmedBytes;
     private LongSupplier spareBytes = () -> Long.MAX_VALUE;
 
-    UploadBudget(NodeContext context, Collection<Replica> replicas, LongSupplier lastBulkMillis) {
+    UploadBudget(
+            NodeContext context,
+            Collection<Replica> replicas,
+            LongSupplier lastBulkMillis,
+            BooleanSupplier mergingInbox) {
+        this.mergingInbox = mergingInbox;
         this.context = context;
         this.replicas = replicas;
         this.lastBulkMillis = lastBulkMillis;
@@ -85,8 +92,8 @@ public final class UploadBudget {
                                 replica.getFirstContactMillis() != Scheduler.NEVER && !replica.acceptsUploads());
     }
 
-    /** Returns whether a connected replica may hold chunks of uploads that this run has yet to fetch. */
+    /** Returns whether a connected replica or the inbox may hold chunks of uploads that this run has yet to fetch. */
     public boolean areUploadsReturning() {
-        return replicas.stream().anyMatch(Replica::isReturningUploads);
+        return mergingInbox.getAsBoolean() || replicas.stream().anyMatch(Replica::isReturningUploads);
     }
 }

@@ -10,6 +10,7 @@ import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
@@ -223,6 +224,12 @@ public final class SimulatedServer {
     public void salvageEvents(Snapshot replaced) {
         requireStopped();
         SalvagedEvents.salvageEvents(replaced.store, store, getIdentity(), simulation.getNowMillis(), (_, _) -> {});
+    }
+
+    /** Adds the server log of {@code replaced} to the inbox, as a restore over the previous data does. */
+    void salvageLog(Snapshot replaced) {
+        requireStopped();
+        LogInbox.copyRecords(replaced.store, getIdentity().signingKey(), writes -> writes.accept(store));
     }
 
     public void wipeDisk() {

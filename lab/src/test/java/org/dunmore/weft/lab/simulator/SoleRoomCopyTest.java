@@ -256,6 +256,36 @@ class SoleRoomCopyTest {
     }
 
     @Test
+    void keptChunksOfUploadsDelayNoRoomOnAFullDisk() {
+        Fixture.createFixture(simulation, 1);
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        // The start merges one batch of 256 chunks before the test can report the full disk.
+        int chunkCount = 1000;
+        ReplicatedStore store = server.getNode().getReplicatedStore();
+        server.getProcess()
+                .runTask(() -> IntStream.range(0, chunkCount)
+                        .forEach(number -> store.put(Table.UPLOAD_CHUNKS.createKey(1, number), new byte[10])));
+        owner.awaitReplication(60_000);
+        server.kill();
+        SimulatedServer.Snapshot replaced = server.takeSnapshot();
+        server.restoreBackup(backup);
+        server.salvageLog(replaced);
+
+        server.start();
+        server.getProcess().setStorageAvailable(false);
+        simulation.runFor(120_000);
+
+        ReplicatedStore restoredStore = server.getNode().getReplicatedStore();
+        assertThat(restoredStore.listKeys(Table.UPLOAD_CHUNKS.createKey())).hasSizeLessThan(chunkCount);
+        assertThat(owner.getLog().areRoomsReady()).isTrue();
+        assertThat(owner.getLog().getUploadBudget().areUploadsReturning()).isTrue();
+        server.getProcess().setStorageAvailable(true);
+        simulation.runFor(10_000);
+        assertThat(restoredStore.listKeys(Table.UPLOAD_CHUNKS.createKey())).hasSize(chunkCount);
+    }
+
+    @Test
     void tailSurvivesAnErasureARestartAndTwoWipesBeforeTheOtherServerReturns() {
         Fixture fixture = createReplicatedFixture();
         fixture.sendMessages(0, 300);

@@ -38,7 +38,13 @@ class CatchUpTest {
         volatile boolean lacksEvents;
         boolean hasKnownLoss;
         boolean suspectsLoss;
+        volatile boolean salvaging;
         StoredEvent recoveredEvent;
+
+        @Override
+        public boolean isSalvaging(RoomId roomId) {
+            return salvaging;
+        }
 
         @Override
         public boolean isLossSuspected() {
@@ -109,6 +115,24 @@ class CatchUpTest {
         recovery.ready = false;
 
         sendRequest(alice, method, path).assertError(503, CATCHING_UP);
+    }
+
+    @Test
+    void incrementalSyncOmitsARoomUntilItsKeptEventsAreImported() {
+        String token = alice.get("/sync").getString("next_batch");
+        String redactedId = alice.sendText(roomId, "confidential").getString("event_id");
+        alice.sendText(roomId, "public").assertOk();
+        recovery.salvaging = true;
+
+        Reply paused = alice.get("/sync?since=" + token);
+
+        assertThat(paused.assertOk().findValuesAsString("body")).isEmpty();
+        alice.put("/rooms/" + roomId + "/redact/" + redactedId + "/1", "{}").assertOk();
+        recovery.salvaging = false;
+        assertThat(alice.get("/sync?since=" + paused.getString("next_batch"))
+                        .assertOk()
+                        .findValuesAsString("body"))
+                .containsExactly("public");
     }
 
     @Test

@@ -247,6 +247,12 @@ final class SyncBatch {
             keepRoomPending(planned);
             return;
         }
+        if (since.changeNumber() != SyncToken.INITIAL_NUMBER
+                && registry.awaitsImport(planned.room.view().getRoom().getId())) {
+            keepRoomPending(planned);
+            user.scheduleWake();
+            return;
+        }
         ReadAccess access = planned.room.view().getAccess(viewer.userId());
         RoomReader reader = new RoomReader(
                 services.timeline(),

@@ -314,6 +314,13 @@ final class SyncRegistry {
         return context.gateway().getRecovery().isServing(roomId);
     }
 
+    /** Returns whether this disk holds events of {@code roomId} that have yet to be imported. A full disk pauses that. */
+    boolean awaitsImport(RoomId roomId) {
+        return context.gateway().getRecovery().isSalvaging(roomId)
+                || (!context.commitGate().isStorageAvailable()
+                        && !context.gateway().getServerLog().isRoomReady(roomId));
+    }
+
     void wakeUser(String userId) {
         SyncUser user = usersById.get(userId);
         if (user != null) {
