@@ -35,6 +35,10 @@ public final class Json {
 
     /** Returns the object that {@code content} encodes, or null if {@code content} is not valid event content. */
     public static @Nullable ObjectNode parseObject(byte[] content) {
+        // The remnant of each redacted message is empty, and its rejection below would allocate a stack trace.
+        if (content.length == 0) {
+            return null;
+        }
         String text = Utf8.decode(content);
         if (text == null) {
             return null;
