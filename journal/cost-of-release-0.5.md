@@ -3,7 +3,7 @@
 Each file in [`bugs/`](bugs) has its fix's cost in formats and availability. This entry has the heal times, from alternating runs on an otherwise idle machine of 32 cores.
 
 All ran with `--no-checker`: `heal-pair` with `--concurrent-fills --fill-rate 10000`, `moderated-stages` with `--max-wait 5`, and `remote-site` with `--concurrent-fills --fill-rate 5000 --max-wait 8`.
-Each commit has its own default room version. `core` and `federation` have not changed since a96c7639.
+Each commit has its own default room version.
 
 | Seconds | f9e41ccd | a96c7639 |
 |---|---|---|
@@ -21,3 +21,19 @@ Every range of the servers' times overlaps the old one, although each median is 
 Peak memory rose by 9 MiB there, and by 5 MiB in `remote-site`. The causes are not traced. Unread counts now read every text, for mentions by name, which is a candidate.
 
 Earlier commits gave 0.92, 0.82 and 0.87 s for `heal-pair` (c86f22d7, against 0.92, 0.63 and 0.78), with the same delay of the clients, and 0.84, 0.76 and 0.84 s (383ead46, against 0.70 and 0.73).
+
+## The fixes of rebuilds, upgrades and departed servers
+
+The same method, without `remote-site`. The host took up to 10% of the CPU time in `moderated-stages`. A few small fixes of `core` and `federation` follow 5acc4d64.
+
+| Seconds | f9e41ccd | 5acc4d64 |
+|---|---|---|
+| `heal-pair`, servers | 0.80, 0.83, 0.66 | 0.94, 0.51, 0.96 |
+| The same, clients | 2.13, 2.41, 1.98 | 2.91, 2.06, 2.90 |
+| `moderated-stages`, first stage, servers | 3.34, 2.83, 2.29 | 2.42, 3.16, 2.81 |
+| The same, clients | 4.78, 4.15, 3.35 | 3.70, 4.62, 4.21 |
+| Second stage, servers | 2.47, 2.00, 1.43 | 1.67, 2.37, 2.12 |
+| The same, clients | 3.91, 3.35, 2.36 | 2.96, 4.02, 3.41 |
+| CPU time of the run | 477, 471, 419 | 464, 496, 485 |
+
+All ranges overlap. The median of the clients of `heal-pair` is 0.8 s later, and the median server's peak memory in `moderated-stages` is 4 MiB higher.

@@ -4,5 +4,5 @@
 - **How it showed.** Ten users uploaded 1.5 MB each over a slow link. The replica stored 8.2 MB, and one file survived a wipe, although five fit.
 - **Cause.** Users take turns by block, and a file was admitted by the space that was free then.
 - **Fix.** The rest of each begun copy counts as used.
-- **Test.** `DeadDiskTest.uploadsOfOneUserLeaveSpaceForAnotherUserAndForSingleServerRooms`, which failed in most runs before, and in none of 16 since. The script returns five files.
+- **Test.** `PartialUploadCopyTest`, and `DeadDiskTest.uploadsOfOneUserLeaveSpaceForAnotherUserAndForSingleServerRooms`, which failed in most runs before, and in none of 16 since. The script returns five files.
 - **Cost.** None. A restart forgets the reservations until each copy continues.

@@ -9,3 +9,4 @@
 - **Not changed.** `ArchiveChannel` and `RecordPuller` also subtract the handshake's round trip, so behind a proxy they keep their least window or pause longer. Their work is finite.
 - **Test.** `ProxiedLinkTest`. Before the fix, 500 messages took over 60 s and 1 MB of rows over 40 s, on 2 Mbit/s.
 - **Cost.** On a full link, a backlog of to-device messages can lengthen the round trip by about a quarter.
+- **Still open,** found by the tester of this fix. Without site labels, 48 to 78 messages arrived in 30 s, against 396 to 560 with them. The server log's bursts probably exceed the window's tolerance.
