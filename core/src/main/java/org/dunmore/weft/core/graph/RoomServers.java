@@ -30,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Which servers have users in a room, by its current state. Updated by difference on each call. */
 public final class RoomServers {
-    /** Bounds the rows that a search of one chain reads for a peer's request. */
+    /** Bounds the rows that {@link #findLastPositionOfDroppedServer} reads for a peer's request. */
     private static final int MAX_SKIPPED_MERGE_COUNT = 1024;
 
     private static final int MAX_RECENT_ENDS_OF_JOINS = 16;
@@ -180,36 +180,6 @@ public final class RoomServers {
                                         room.getState(frontier).getMembership(event.getSender()) == Membership.JOIN))
                 .map(StoredEvent::getPosition)
                 .orElse(-1);
-    }
-
-    /**
-     * Returns the position of the last event of {@code serverName} if its past is that of {@link #findRemovalPosition} and merge
-     * or erasure events of that server, so that it discloses nothing further. Otherwise returns -1.
-     */
-    public int findLastPositionAfterRemoval(String serverName) {
-        Branch branch = isJoined(serverName) ? null : findLatestBranch(serverName);
-        if (branch == null || !room.getEvent(branch.getHeadPosition()).isMerge()) {
-            return -1;
-        }
-        int removalPosition = findRemovalPosition(serverName);
-        if (removalPosition < 0 || removalPosition > branch.getHeadPosition()) {
-            return -1;
-        }
-        EventSet removalPast = EventSet.computeCausalPast(room, removalPosition);
-        StoredEvent event = room.getEvent(branch.getHeadPosition());
-        boolean citesRemoval = false;
-        for (int count = 0; count < MAX_SKIPPED_MERGE_COUNT && event.isMerge() && event.getSequence() > 1; count++) {
-            int[] parentPositions = event.getParentPositions();
-            if (!IntStream.of(parentPositions).skip(1).mapToObj(room::getEvent).allMatch(removalPast::contains)) {
-                break;
-            }
-            citesRemoval |= IntStream.of(parentPositions).anyMatch(position -> position == removalPosition);
-            event = room.getEvent(parentPositions[0]);
-            if (removalPast.contains(event)) {
-                return citesRemoval ? branch.getHeadPosition() : -1;
-            }
-        }
-        return -1;
     }
 
     /** Returns whether {@code serverName} is not joined, and a user of it is banned or its last join was ended by a kick. */

@@ -48,14 +48,16 @@ final class FileReferences {
         return ids;
     }
 
-    /** Returns the files that {@code content} names in an {@code EncryptedFile} object, as a forward from an encrypted room does. */
-    static Set<MediaId> findEncryptedFiles(byte[] content) {
+    /** Returns the files of {@code serverName} that {@code content} names in an {@code EncryptedFile} object, as a forward from an encrypted room does. */
+    static Set<MediaId> findEncryptedFiles(byte[] content, String serverName) {
         Set<MediaId> ids = new LinkedHashSet<>();
         JsonNode object = Json.parseObject(content);
         if (object != null) {
             Stream.of("file", "thumbnail_file")
                     .flatMap(name -> object.findValues(name).stream())
-                    .map(file -> URI_VALUE.matcher(file.path("url").stringValue("")))
+                    .map(file -> file.path("url").stringValue(""))
+                    .filter(uri -> uri.startsWith("mxc://" + serverName + "/"))
+                    .map(URI_VALUE::matcher)
                     .filter(Matcher::matches)
                     .forEach(match -> ids.add(new MediaId(match.group(1))));
         }

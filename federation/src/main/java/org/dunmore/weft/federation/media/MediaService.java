@@ -388,7 +388,7 @@ public final class MediaService {
         Set<MediaId> encryptedIds = !ids.isEmpty()
                         && Identifiers.isUserOfServer(
                                 event.getSender(), context.node().getServerName())
-                ? FileReferences.findEncryptedFiles(content)
+                ? FileReferences.findEncryptedFiles(content, context.node().getServerName())
                 : Set.of();
         for (MediaId id : ids) {
             Citation citation = new Citation(id, room, event.getPosition());

@@ -194,8 +194,7 @@ final class ReadRights {
                         IntStream.of(
                                 grantedPositions.getOrDefault(serverName, -1),
                                 unknownRemovalPosition,
-                                room.getServers().findLastPositionOfDroppedServer(serverName),
-                                room.getServers().findLastPositionAfterRemoval(serverName)))
+                                room.getServers().findLastPositionOfDroppedServer(serverName)))
                 .filter(position -> position >= 0)
                 .distinct()
                 .sorted()

@@ -74,10 +74,7 @@ final class RoomLister {
             } else {
                 cost += REMOVAL_SEARCH_COST;
                 int droppedPosition = room.getServers().findLastPositionOfDroppedServer(peerName);
-                int position = room.getServers().findLastPositionAfterRemoval(peerName);
-                if (position < 0) {
-                    position = Math.max(droppedPosition, room.getServers().findRemovalPosition(peerName));
-                }
+                int position = Math.max(droppedPosition, room.getServers().findRemovalPosition(peerName));
                 if (droppedPosition == branch.getHeadPosition()) {
                     // Once the peer holds its own events, its announcement shows what has dropped its join.
                     entries.add(new ListedRoom(room.getId(), branch.getHeadId(), List.of()));

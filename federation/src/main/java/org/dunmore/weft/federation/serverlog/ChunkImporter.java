@@ -67,11 +67,6 @@ final class ChunkImporter {
         return passDue || currentChunk != null;
     }
 
-    /** Returns whether the next slice stores events. */
-    boolean hasOpenImport() {
-        return currentImport != null;
-    }
-
     void runSlice() {
         if (currentImport == null) {
             if (currentChunk == null) {

@@ -270,7 +270,7 @@ final class RoomArchive {
             unimportedRoomIds = null;
         }
         for (int step = 0; step < STEPS_PER_TASK && hasWork(); step++) {
-            if (!storageAvailable.getAsBoolean() && (importer.hasOpenImport() || !importer.hasWork())) {
+            if (!storageAvailable.getAsBoolean() && !importer.hasWork()) {
                 alarm.wakeAfter(STORAGE_POLL_MILLIS);
                 return;
             } else if (importer.hasWork()) {

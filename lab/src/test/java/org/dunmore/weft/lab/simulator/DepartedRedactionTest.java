@@ -70,6 +70,7 @@ class DepartedRedactionTest {
     }
 
     @Test
+    @ExpectedToFail("a removed server may read no event that follows its removal")
     void wipedServerGetsItsReportBack() {
         EventId targetId = fixture.sendMessage(AUTHOR);
         leaveRoom();

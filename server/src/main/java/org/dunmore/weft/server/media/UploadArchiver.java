@@ -252,7 +252,11 @@ final class UploadArchiver {
                     entry, service.isCitedInSingleServerRoom(cursor.id), budget.getFreeBytes(), reservedBytes);
         }
         cursor.offset = archive.findMissingOffset(cursor.id, cursor.offset);
-        return entry.chargedBytes() - cursor.offset <= budget.getFreeBytes();
+        boolean canContinue = entry.chargedBytes() - cursor.offset <= budget.getFreeBytes();
+        if (!canContinue) {
+            reservedBytesById.remove(cursor.id);
+        }
+        return canContinue;
     }
 
     /** The log keeps a file that the disk lacks. */
