@@ -293,7 +293,9 @@ class FileRightByIdTest extends FederationFixture {
         Path copy = directory.resolve("south/data/media/cache/" + uri.substring(uri.lastIndexOf('/') + 1));
         federation.stopServer("south");
         alice.sendRequest("PUT", privatePath + "/redact/" + eventId + "/1", Map.of());
-        waitUntil(() -> assertDoesNotThrow(() -> downloadFile(alice, uri)).statusCode() == 404);
+        // The erasure would abort a download that has begun.
+        waitUntil(() -> Files.notExists(getUploadPath("north", uri)));
+        assertThat(downloadFile(alice, uri).statusCode()).isEqualTo(404);
         federation.stopServer("north");
         assertThat(copy).exists();
 
