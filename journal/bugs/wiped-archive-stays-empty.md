@@ -6,3 +6,4 @@
 - **Fix.** Each new connection with an archive checks two chunks, and a lacking one starts the comparison. The guide says to replace one archive at a time.
 - **Test.** `ArchiveLossTest.wipedArchiveIsFilledWhenItConnects`.
 - **Cost.** A request with two names of 32 bytes on each connection. Two archives that are wiped before the copy has finished still lose chunks.
+- **Replaced.** The sample missed [restored archives](restored-archive-stays-incomplete.md), so each restart of an archive now starts the comparison.

@@ -16,7 +16,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Outcome;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Result;
 
-/** Runs an {@link ArchiveComparison} for each archive, and repeats it early if a read or a sample misses a chunk. */
+/** Runs an {@link ArchiveComparison} for each archive, and repeats it early after a restart or a missed chunk. */
 final class ArchiveAuditor {
     private static final long SAMPLE_INTERVAL_MILLIS = 3_600_000;
 
@@ -57,18 +57,8 @@ final class ArchiveAuditor {
                 .toList();
     }
 
-    /** Asks {@code archive} whether it holds the samples, which costs 32 bytes each. */
-    void checkSamples(ArchiveChannel archive) {
-        List<ChunkReference> samples = selectSamples();
-        if (!samples.isEmpty()) {
-            var _ = archive.checkChunks(samples).thenAccept(flags -> {
-                for (int index = 0; index < Math.min(flags.length, samples.size()); index++) {
-                    if (flags[index] == 0) {
-                        requireNonNull(comparisons.get(archive)).handleMiss(samples.get(index));
-                    }
-                }
-            });
-        }
+    void handleHello(ArchiveChannel archive, int runId) {
+        requireNonNull(comparisons.get(archive)).handleRun(runId);
     }
 
     private void fetchSamples() {

@@ -19,7 +19,7 @@ import org.dunmore.weft.federation.wire.ArchiveMessage.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks one archive for all chunks of this server, in a <em>pass</em> after the start and then daily, and copies those that it
+ * Asks one archive for all chunks of this server, in a <em>pass</em> after a start of either server and daily, and copies those that it
  * lacks from the other archives. A pass reads back each copy, and one claimed chunk of each request. After a false claim it
  * reads every chunk.
  */
@@ -43,6 +43,9 @@ final class ArchiveComparison {
 
     /** The last chunk that the archive has failed to deliver, whatever it claims to hold. */
     private byte @Nullable [] missedChunkKey;
+
+    /** Null before the archive's first connection, which precedes every answer of the first pass. */
+    private @Nullable Integer lastRunId;
 
     private boolean readsAllChunks;
     private boolean isVerified;
@@ -78,10 +81,22 @@ final class ArchiveComparison {
     void handleMiss(ChunkReference reference) {
         missedChunkKey = reference.key();
         if (lastUnsuppliedCount == 0) {
-            isVerified = false;
-            needsAnotherPass = true;
-            passAlarm.wakeNow();
+            requestPass();
         }
+    }
+
+    /** A wiped or restored archive has restarted. With the {@code runId} 0, any connection may follow a restart. */
+    void handleRun(int runId) {
+        if (lastRunId != null && (runId == 0 || runId != lastRunId)) {
+            requestPass();
+        }
+        lastRunId = runId;
+    }
+
+    private void requestPass() {
+        isVerified = false;
+        needsAnotherPass = true;
+        passAlarm.wakeNow();
     }
 
     private void startPass() {
@@ -98,8 +113,8 @@ final class ArchiveComparison {
         lastUnsuppliedCount = unsuppliedCount;
         unsuppliedCount = 0;
         if (lastUnsuppliedCount > 0) {
-            isVerified = true;
-            passAlarm.wakeAfter(passDelayMillis);
+            isVerified = !needsAnotherPass;
+            passAlarm.wakeAfter(needsAnotherPass ? 0 : passDelayMillis);
             passDelayMillis = Math.min(2 * passDelayMillis, PASS_INTERVAL_MILLIS);
         } else {
             isVerified = !needsAnotherPass;

@@ -163,12 +163,11 @@ public final class Archives {
         return new HostedChunks(context.store()).getBytesByOwner();
     }
 
-    /** An archive that has lost its disk has also restarted, so each new connection is a reason to check it. */
     public void handleHello(Connection connection) {
         archives.stream()
                 .filter(archive ->
                         archive.getServerName().equals(connection.getPeer().getName()))
-                .forEach(auditor::checkSamples);
+                .forEach(archive -> auditor.handleHello(archive, connection.getPeer().getRunId()));
     }
 
     /** Returns the cost. */

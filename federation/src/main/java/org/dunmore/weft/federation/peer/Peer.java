@@ -63,6 +63,8 @@ public final class Peer {
     @Nullable
     Release release;
 
+    int runId;
+
     boolean reporting;
 
     int dialCount;
@@ -344,6 +346,11 @@ public final class Peer {
     public boolean isOnProbation(long suspensionEndMillis, long now) {
         return now - Math.max(suspensionEndMillis, Math.max(penaltyEndMillis, protocolFaults.getEndMillis()))
                 < PROBATION_MILLIS;
+    }
+
+    /** Returns the ID of the process that sent the last {@code Hello}, or 0 if that named none. */
+    public int getRunId() {
+        return runId;
     }
 
     /** Returns whether the peer, by its last {@code Hello}, would refuse the root of {@code room} for its version. */

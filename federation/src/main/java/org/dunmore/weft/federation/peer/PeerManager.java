@@ -331,6 +331,7 @@ public final class PeerManager {
         boolean isFirstHello = !connection.hasReceivedHello();
         connection.setFeatures(featurePredictor.recordFeatures(connection.getPeer(), hello.features()));
         connection.getPeer().reportedSiteName = hello.siteName();
+        connection.getPeer().runId = hello.run().id();
         boolean isFirstRelease = connection.getPeer().release == null;
         connection.getPeer().release = Release.fromHello(hello);
         List<RoomVersion> missingVersions = RoomVersionFeatures.listMissingVersions(hello.features());

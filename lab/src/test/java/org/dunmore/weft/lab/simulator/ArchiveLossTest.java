@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loss of one archive's disk loses no message, and the loss of all archives blocks nothing that the members can serve. */
 @Tag("slow")
@@ -151,9 +150,8 @@ class ArchiveLossTest extends EvictionFixture {
         assertThat(getHostedBytes(ARCHIVE_INDEX)).isPositive().isEqualTo(hostedBytes);
     }
 
-    /** Only one of 13 rooms has chunks that the backup lacks. Each restore draws another sample. */
+    /** Only one of 13 rooms has chunks that the backup lacks. A sample would miss it in some restore. */
     @Test
-    @ExpectedToFail(value = "a new connection samples one random room", withExceptions = AssertionError.class)
     void restoredArchiveIsFilledWhenItConnects() {
         startWithArchives(2);
         for (int index = 0; index < 12; index++) {
