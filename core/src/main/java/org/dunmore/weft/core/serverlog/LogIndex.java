@@ -33,6 +33,8 @@ public final class LogIndex {
     /** An upper bound on what a replica stores for a record beyond the encoded {@link LogRecord}. */
     private static final int RECORD_OVERHEAD_BYTES = 192;
 
+    private static final byte[] DELETED_UPLOAD_BYTES_KEY = Table.PURGE_SCHEDULE.createKey(1);
+
     /**
      * What the index holds of a record.
      *
@@ -73,7 +75,6 @@ public final class LogIndex {
     private long recordCount;
     private long byteCount;
     private long uploadBytes;
-    private long deletedUploadBytes;
     private long queuedBytes;
     private long lastDeletionNumber;
 
@@ -187,11 +188,17 @@ public final class LogIndex {
         return uploadBytes;
     }
 
-    /** Returns the bytes of the chunks of uploads that were deleted since the previous call, or since the start. */
-    public long takeDeletedUploadBytes() {
-        long result = deletedUploadBytes;
-        deletedUploadBytes = 0;
-        return result;
+    /** Returns the bytes of the deleted chunks of uploads that the database's files may still hold. */
+    public long getDeletedUploadBytes() {
+        byte[] value = store.get(DELETED_UPLOAD_BYTES_KEY);
+        return value == null ? 0 : ByteReader.getLong(value, 0);
+    }
+
+    /** {@code byteCount} is negative after a purge. */
+    public void addDeletedUploadBytes(long byteCount) {
+        store.put(
+                DELETED_UPLOAD_BYTES_KEY,
+                new ByteWriter().writeLong(getDeletedUploadBytes() + byteCount).toByteArray());
     }
 
     public long getBytesWithoutUploads() {
@@ -304,7 +311,9 @@ public final class LogIndex {
     private void addToSubtotals(Entry entry, long sign) {
         if (Table.UPLOAD_CHUNKS.containsKey(entry.key)) {
             uploadBytes += sign * entry.byteCount;
-            deletedUploadBytes += sign < 0 ? entry.byteCount : 0;
+            if (sign < 0) {
+                addDeletedUploadBytes(entry.byteCount);
+            }
         } else if (ConsumedChunks.isQueuedMessage(entry.key)) {
             queuedBytes += sign * entry.byteCount;
         }

@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.federation.archive.Archives;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.room.TransactionSweep;
@@ -40,9 +38,6 @@ public final class DiskBudget {
 
     private static final int CHECK_INTERVAL_SECONDS = 2;
     private static final int RETRY_INTERVAL_SECONDS = 10;
-
-    /** The bytes of deleted copies of uploads that the files may still hold. */
-    private static final byte[] DELETED_UPLOAD_BYTES_KEY = Table.PURGE_SCHEDULE.createKey(1);
 
     private final ServerContext context;
     private final Database database;
@@ -189,7 +184,8 @@ public final class DiskBudget {
     private CompletableFuture<Void> enforceBudget(DiskPurger purger) {
         long usedBytes = measureUsedBytes();
         long budgetBytes = computeBudgetBytes(usedBytes);
-        long deletedUploadBytes = updateDeletedUploadBytes();
+        LogIndex index = context.gateway().getReplicatedStore().getIndex();
+        long deletedUploadBytes = index.getDeletedUploadBytes();
         if (isMirrorSuspended && 2 * usedBytes < (long) (TARGET_SHARE * budgetBytes)) {
             setMirrorSuspended(false);
         }
@@ -200,7 +196,7 @@ public final class DiskBudget {
         if (deletedUploadBytes > usedBytes / (2 * MAX_WRITE_AMPLIFICATION)
                 && context.commitGate().isStorageAvailable()) {
             // A deleted copy and its mirror count as used until a purge. After a failed purge, the next check evicts.
-            return purger.purgeDisk().whenComplete((_, _) -> context.store().delete(DELETED_UPLOAD_BYTES_KEY));
+            return purger.purgeDisk().whenComplete((_, _) -> index.addDeletedUploadBytes(-deletedUploadBytes));
         }
         return archives.evictHistory((usedBytes - (long) (TARGET_SHARE * budgetBytes)) / FREED_BYTES_PER_EVICTED_BYTE)
                 .thenCompose(report -> {
@@ -212,20 +208,6 @@ public final class DiskBudget {
                         }
                     });
                 });
-    }
-
-    /** Adds the latest deletions to the row {@link #DELETED_UPLOAD_BYTES_KEY}, and returns its value. */
-    private long updateDeletedUploadBytes() {
-        byte[] row = context.store().get(DELETED_UPLOAD_BYTES_KEY);
-        long addedBytes = context.gateway().getReplicatedStore().getIndex().takeDeletedUploadBytes();
-        long totalBytes = addedBytes + (row == null ? 0 : new ByteReader(row).readLong());
-        if (addedBytes > 0) {
-            context.store()
-                    .put(
-                            DELETED_UPLOAD_BYTES_KEY,
-                            new ByteWriter().writeLong(totalBytes).toByteArray());
-        }
-        return totalBytes;
     }
 
     private CompletableFuture<Void> purgeIfWorthwhile(DiskPurger purger) {

@@ -10,7 +10,6 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The deleted copy of an upload stays in the database's files until a purge. */
@@ -43,9 +42,6 @@ class ErasedUploadBudgetTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a stop forgets the deletions since the last check of the budget",
-            withExceptions = AssertionError.class)
     void uploadThatWasErasedBeforeARestartIsPurged() throws Exception {
         redactFile();
         waitUntil(() -> getHostedBytes() < FILE_BYTES / 2);
