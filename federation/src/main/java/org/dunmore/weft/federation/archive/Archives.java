@@ -167,7 +167,8 @@ public final class Archives {
         archives.stream()
                 .filter(archive ->
                         archive.getServerName().equals(connection.getPeer().getName()))
-                .forEach(archive -> auditor.handleHello(archive, connection.getPeer().getRunId()));
+                .forEach(archive ->
+                        auditor.handleHello(archive, connection.getPeer().getRunId()));
     }
 
     /** Returns the cost. */

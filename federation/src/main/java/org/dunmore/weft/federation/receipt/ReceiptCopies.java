@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.receipt;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,9 @@ import org.dunmore.weft.federation.wire.ReadReceipt;
 
 /** A table of signed receipts that outlasts a data loss. Its keys have a room ID and a subject. */
 public final class ReceiptCopies {
+    private static final Comparator<ReadReceipt> RECEIPT_ORDER =
+            Comparator.comparingInt(ReadReceipt::generation).thenComparingLong(ReadReceipt::version);
+
     private final Table table;
     private final NodeContext context;
     private final BiConsumer<Room, ReadReceipt> restorer;
@@ -60,13 +64,16 @@ public final class ReceiptCopies {
         context.store().delete(createKey(table, room.getId(), receipt));
     }
 
-    /** Copies the signed receipts of one room of a replaced store, which the next start imports. */
+    /** Copies the signed receipts of one room of a replaced store, which the next start imports. A later copy stays. */
     public static void salvageReceipts(KeyValueStore source, int roomNumber, RoomId roomId, KeyValueStore target) {
         source.scanPrefix(Table.SIGNED_RECEIPTS.createKey(roomNumber), (_, value) -> {
             try {
-                target.put(
-                        createKey(Table.SALVAGED_SIGNED_RECEIPTS, roomId, ReadReceipt.read(new ByteReader(value))),
-                        value);
+                ReadReceipt receipt = ReadReceipt.read(new ByteReader(value));
+                byte[] key = createKey(Table.SALVAGED_SIGNED_RECEIPTS, roomId, receipt);
+                byte[] kept = target.get(key);
+                if (kept == null || RECEIPT_ORDER.compare(receipt, ReadReceipt.read(new ByteReader(kept))) > 0) {
+                    target.put(key, value);
+                }
             } catch (MalformedDataException _) {
                 // The other servers deliver a damaged receipt again.
             }

@@ -46,8 +46,10 @@ record StoreSalvage(KeyValueStore source, KeyValueStore target, ServerIdentity i
         // A receipt that still awaits its event is overwritten by a later one with its key.
         source.copyTable(Table.SALVAGED_RECEIPTS, target);
         source.scanPrefix(Table.RECEIPTS.createKey(), (key, value) -> {
-            target.put(createSalvagedKey(key), value);
-            target.commitWritesIfLarge();
+            if (!hasLaterSalvagedReceipt(key, value)) {
+                target.put(createSalvagedKey(key), value);
+                target.commitWritesIfLarge();
+            }
             return true;
         });
         Map<Integer, Set<Long>> devicesByRoomNumber = new HashMap<>();
@@ -106,6 +108,7 @@ record StoreSalvage(KeyValueStore source, KeyValueStore target, ServerIdentity i
                 return !Identifiers.isUserOfServer(
                                 receipt.path("user_id").asString(),
                                 identity.certificate().name())
+                        || hasLaterSalvagedReceipt(key, value)
                         || rows.add(new ReceiptRow(key, receipt));
             });
         }
@@ -124,6 +127,16 @@ record StoreSalvage(KeyValueStore source, KeyValueStore target, ServerIdentity i
             target.put(createSalvagedKey(row.key), Json.MAPPER.writeValueAsBytes(row.receipt));
             target.commitWritesIfLarge();
         }
+    }
+
+    /** A restored store has the backup's receipts, and the later ones that its next start imports. */
+    private boolean hasLaterSalvagedReceipt(byte[] receiptKey, byte[] receipt) {
+        byte[] salvaged = source.get(createSalvagedKey(receiptKey));
+        return salvaged != null && readTimestamp(salvaged) > readTimestamp(receipt);
+    }
+
+    private static long readTimestamp(byte[] receipt) {
+        return Json.MAPPER.readTree(receipt).path("ts").longValue(0);
     }
 
     private static byte[] createSalvagedKey(byte[] receiptKey) {

@@ -237,9 +237,6 @@ class OutdatedDiskTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the backup's receipt overwrites the one that the first restore has kept",
-            withExceptions = AssertionError.class)
     void secondRestoreWithoutAStartKeepsTheReceiptsOfAnotherServer() throws Exception {
         sendMessageAndReceipt("first");
         runOn("north", "backup", directory.resolve("backup"));
@@ -255,6 +252,23 @@ class OutdatedDiskTest extends FederationFixture {
             Thread.sleep(100);
         }
         assertThat(hasReceiptOfBob(eventId)).as("north has the latest receipt").isTrue();
+    }
+
+    @Test
+    void secondRestoreWithoutAStartKeepsAPrivateReceipt() throws Exception {
+        alice.post("/rooms/" + roomId + "/receipt/m.read.private/" + sendMessageAndReceipt("first"), Map.of());
+        runOn("north", "backup", directory.resolve("backup"));
+        String eventId = sendMessageAndReceipt("second");
+        alice.post("/rooms/" + roomId + "/receipt/m.read.private/" + eventId, Map.of());
+        federation.stopServer("south");
+        federation.stopServer("north");
+
+        runOn("north", "restore", directory.resolve("backup"));
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+
+        waitUntil(() -> alice.get("/sync").findValues(eventId).stream()
+                .anyMatch(receipts -> receipts.path("m.read.private").has("@alice:north")));
     }
 
     /** Returns the ID of a new message of bob, once north has his receipt for it. */
