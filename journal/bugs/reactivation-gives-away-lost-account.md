@@ -6,5 +6,5 @@
 - **Fix.** A reactivation keeps the marks `added` and `unconfirmed` and the undo log, and marks an unverified registration as added. Two versions with a common grant are one account, so a reactivation after a restore needs no confirmation.
 - **Test.** The four tests of `ProvisionalAccountTest` whose names start with `reactivation`.
 - **Cost.** An unconfirmed account needs `weft user confirm` after its reactivation.
-- **Not covered.** A reactivation still ends a lock, as the operator chooses who gets the new password.
+- **A lock** is kept too: see [the later fix](reactivation-ends-lock.md).
 - **Open.** The device and master keys of an unconfirmed account are published, although it can read no message. Withholding them would leave the rightful holder without the room keys of the messages that precede the confirmation. `keyQueryOmitsTheMasterKeyOfAnUnconfirmedAccount` is expected to fail.

@@ -100,6 +100,7 @@ public final class ReplicatedStore implements KeyValueStore {
             store.put(LATEST_IMPORT_KEY, new byte[0]);
         }
         new ImportedCredentials(this).addListeners();
+        setResolver(Table.UNDO_LOG, UndoLog::mergeEntries);
     }
 
     /** Records that this disk may be an old one, so that another import may have followed its own. */
@@ -273,10 +274,10 @@ public final class ReplicatedStore implements KeyValueStore {
             return false;
         }
         boolean authored = hasEarlierImport || (entry != null && entry.authored() && !isWrittenAfterLoss);
-        LogRecord lost = undoLog.recordMerge(local, returned);
+        LogRecord reverted = undoLog.recordMerge(local, returned);
         byte[] value;
-        if (lost != null) {
-            value = lost.value();
+        if (reverted != null) {
+            value = reverted.value();
         } else if (Arrays.equals(local.value(), returned.value())
                 || (hasEarlierImport && returned.version().isImported())) {
             value = local.value();
@@ -285,8 +286,12 @@ public final class ReplicatedStore implements KeyValueStore {
                     ? resolveConflict(table, returned, true, local)
                     : resolveConflict(table, local, authored, returned);
         }
-        return replaceRecord(
+        boolean changed = replaceRecord(
                 createMergedRecord(key, version, returned.version(), value), authored || isWrittenAfterLoss);
+        if (changed && table == Table.UNDO_LOG) {
+            undoLog.updateRevertedRow(UndoLog.getRowKey(key));
+        }
+        return changed;
     }
 
     private byte @Nullable [] resolveConflict(Table table, LogRecord local, boolean authored, LogRecord returned) {

@@ -72,12 +72,25 @@ record RowVersion(List<RowWrite> writes, int importRank, long importDigest) {
                 .anyMatch(write -> write.writerId() == earlier.writerId() && write.counter() >= earlier.counter());
     }
 
+    /** Returns whether this version is known to have every write of {@code other}. */
+    boolean containsVersion(RowVersion other) {
+        return other.isImported() ? equals(other) || isAfter(other) : containsWrite(other.writes.getFirst());
+    }
+
     /** Returns the version of a write by {@code writerId} that replaces this version and {@code other}. */
     RowVersion createSuccessor(RowVersion other, long writerId) {
+        return createUnion(other, List.of(new RowWrite(writerId, Math.max(getDepth(), other.getDepth()) + 1)));
+    }
+
+    /** Returns the writes of this version and {@code other}. No row has that version if the two are concurrent. */
+    RowVersion createUnion(RowVersion other) {
+        return createUnion(other, List.of());
+    }
+
+    private RowVersion createUnion(RowVersion other, List<RowWrite> newWrites) {
         Set<Long> writerIds = new HashSet<>();
-        RowWrite next = new RowWrite(writerId, Math.max(getDepth(), other.getDepth()) + 1);
         return new RowVersion(
-                Stream.of(List.of(next), writes, other.writes)
+                Stream.of(newWrites, writes, other.writes)
                         .flatMap(List::stream)
                         .sorted(Comparator.comparingLong(RowWrite::counter).reversed())
                         .filter(write -> writerIds.add(write.writerId()))

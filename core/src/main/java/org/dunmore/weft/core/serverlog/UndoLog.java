@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.serverlog;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
@@ -30,11 +32,29 @@ public final class UndoLog {
      */
     public record Scope(long id, boolean isReverted) {}
 
-    /** {@code rowVersion} is the last version of the row that the entry accounts for. */
-    private record Entry(RowVersion rowVersion, byte @Nullable [] value) {
+    /** {@code rowVersions} is the union of the versions of the row that the entry accounts for. */
+    private record Entry(RowVersion rowVersions, byte @Nullable [] value) {
+        /** Returns null if the entry belongs to another scope than {@code scopeId}. */
+        static @Nullable Entry decodeInScope(byte[] encoded, long scopeId) {
+            ByteReader in = new ByteReader(encoded);
+            return in.readLong() != scopeId
+                    ? null
+                    : new Entry(RowVersion.read(in), in.readBoolean() ? in.readBytes(in.getRemaining()) : null);
+        }
+
+        byte[] encodeInScope(long scopeId) {
+            ByteWriter out =
+                    rowVersions.write(new ByteWriter().writeLong(scopeId)).writeBoolean(value != null);
+            return (value == null ? out : out.writeBytes(value)).toByteArray();
+        }
+
+        boolean accountsFor(LogRecord row) {
+            return rowVersions.containsVersion(row.version());
+        }
+
         /** Returns the value of {@code row} without the provisional writes. An unrecorded merge may have returned it. */
         byte @Nullable [] findRevertedValue(LogRecord row) {
-            return value != null || rowVersion.equals(row.version()) ? value : row.value();
+            return value != null || accountsFor(row) ? value : row.value();
         }
     }
 
@@ -80,29 +100,62 @@ public final class UndoLog {
         } else if (scope != null) {
             Entry entry = findEntry(key, scope);
             LogRecord row = store.readRecord(key);
-            putEntry(key, scope, new Entry(nextVersion, entry == null ? row.value() : entry.findRevertedValue(row)));
+            putEntry(
+                    key,
+                    scope,
+                    entry == null
+                            ? new Entry(nextVersion, row.value())
+                            : new Entry(nextVersion.createUnion(entry.rowVersions), entry.findRevertedValue(row)));
         }
     }
 
     /**
-     * Records the merge of two concurrent versions of a row. If one has the provisional writes, the
-     * other is the lost one. Returns that one if those writes were reverted, so that its value is the result.
+     * Records the merge of two concurrent versions of a row. If the entry accounts for only one, the other is the lost one.
+     * If the provisional writes were reverted, returns the row without them, so that its value is the result.
      */
     @Nullable
     LogRecord recordMerge(LogRecord local, LogRecord returned) {
         Scope scope = findScope(local.key());
         Entry entry = scope == null ? null : findEntry(local.key(), scope);
-        if (scope == null
-                || entry == null
-                || !(entry.rowVersion.equals(local.version()) || entry.rowVersion.equals(returned.version()))) {
+        if (scope == null || entry == null || !(entry.accountsFor(local) || entry.accountsFor(returned))) {
             return null;
         }
-        LogRecord lost = entry.rowVersion.equals(local.version()) ? returned : local;
-        putEntry(
-                local.key(),
-                scope,
-                new Entry(store.createMergedVersion(local.version(), returned.version()), lost.value()));
-        return scope.isReverted ? lost : null;
+        LogRecord other = entry.accountsFor(local) ? returned : local;
+        byte[] value = entry.accountsFor(other) ? entry.value : other.value();
+        RowVersion version = store.createMergedVersion(local.version(), returned.version());
+        putEntry(local.key(), scope, new Entry(version.createUnion(entry.rowVersions), value));
+        return scope.isReverted ? new LogRecord(local.key(), version, value) : null;
+    }
+
+    /**
+     * Merges the entries that two disks wrote in one scope. The value of the lost disk's entry stays, because this disk may
+     * have merged the row before that entry, and so have recorded a provisional value as the lost one.
+     */
+    static byte @Nullable [] mergeEntries(Conflict conflict) {
+        if (conflict.preferred() == null || conflict.other() == null) {
+            return conflict.preferred();
+        }
+        long scopeId = new ByteReader(conflict.preferred()).readLong();
+        Entry preferred = requireNonNull(Entry.decodeInScope(conflict.preferred(), scopeId));
+        Entry other = Entry.decodeInScope(conflict.other(), scopeId);
+        if (other == null) {
+            return conflict.preferred();
+        }
+        byte[] value = other.value == null ? preferred.value : other.value;
+        return new Entry(preferred.rowVersions.createUnion(other.rowVersions), value).encodeInScope(scopeId);
+    }
+
+    /** Call it after {@link #mergeEntries}. Gives the row {@code key} its entry's value, if its scope has been reverted. */
+    void updateRevertedRow(byte[] key) {
+        Scope scope = findScope(key);
+        Entry entry = scope == null || !scope.isReverted ? null : findEntry(key, scope);
+        LogRecord row = store.readRecord(key);
+        if (scope != null && entry != null && entry.accountsFor(row) && !Arrays.equals(entry.value, row.value())) {
+            store.revertRow(key, entry.value);
+            // A write in a reverted scope deletes the entry, but a lost version must still replace this one.
+            putEntry(
+                    key, scope, new Entry(store.readRecord(key).version().createUnion(entry.rowVersions), entry.value));
+        }
     }
 
     /** Returns whether the row {@code key} has been reverted, and not written since. */
@@ -117,20 +170,11 @@ public final class UndoLog {
 
     private @Nullable Entry findEntry(byte[] key, Scope scope) {
         byte[] encoded = store.get(createEntryKey(key));
-        if (encoded == null) {
-            return null;
-        }
-        ByteReader in = new ByteReader(encoded);
-        return in.readLong() != scope.id
-                ? null
-                : new Entry(RowVersion.read(in), in.readBoolean() ? in.readBytes(in.getRemaining()) : null);
+        return encoded == null ? null : Entry.decodeInScope(encoded, scope.id);
     }
 
     private void putEntry(byte[] key, Scope scope, Entry entry) {
-        byte[] value = entry.value;
-        ByteWriter out =
-                entry.rowVersion.write(new ByteWriter().writeLong(scope.id)).writeBoolean(value != null);
-        store.put(createEntryKey(key), (value == null ? out : out.writeBytes(value)).toByteArray());
+        store.put(createEntryKey(key), entry.encodeInScope(scope.id));
     }
 
     private static byte[] createEntryKey(byte[] key) {

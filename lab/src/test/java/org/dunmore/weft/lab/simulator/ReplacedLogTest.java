@@ -3,6 +3,7 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +85,25 @@ class ReplacedLogTest {
         simulation.runFor(300_000);
 
         assertThat(owner.getLog().getStatus().lockedGenerations()).isEmpty();
+        assertThat(countChunks()).isEqualTo(CHUNK_COUNT);
+    }
+
+    @Test
+    void unlockedLogStaysOpenWhileItsReplicasAreDown() {
+        owner.restartServer(stopped -> {
+            stopped.wipeDisk();
+            stopped.replaceKey();
+        });
+        simulation.runFor(300_000);
+        owner.unlockLog();
+        simulation.runUntil(() -> owner.getLog().isVerified(), 60_000, () -> "the log is not verified");
+        simulation.selectServers(0, 1).forEach(SimulatedServer::kill);
+        simulation.runFor(TimeUnit.HOURS.toMillis(25));
+        assertThat(countChunks()).isLessThan(CHUNK_COUNT);
+
+        simulation.selectServers(0, 1).forEach(SimulatedServer::start);
+        simulation.runFor(1_800_000);
+
         assertThat(countChunks()).isEqualTo(CHUNK_COUNT);
     }
 

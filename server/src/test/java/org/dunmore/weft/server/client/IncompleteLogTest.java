@@ -229,7 +229,7 @@ class IncompleteLogTest {
             restored.gateway.mayRowsReturn = true;
         });
 
-        assertThat(amal.user.get("/directory/room/#ward:a.test").status()).isNotEqualTo(404);
+        amal.user.get("/directory/room/#ward:a.test").assertError(503, CATCHING_UP);
     }
 
     private void assertCompleteOrRetryableAfterRestore(String path, String lostText) {

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
+import org.dunmore.weft.core.serverlog.UndoLog;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DataLoss;
@@ -53,16 +54,18 @@ class ProvisionalAccountTest {
         MemoryStore emptyDisk = new MemoryStore();
         new DataLoss(DataLoss.Cause.EMPTY_DIRECTORY, 0).writeTo(emptyDisk);
         server = new ApiFixture(lost, emptyDisk);
-        ApiFixture.runOnLoop(() -> {
-            server.gateway.logVerified = false;
-            server.gateway.mayLackRows = true;
-            server.gateway.recovery = new FinishedRecovery() {
-                @Override
-                public boolean isLossSuspected() {
-                    return true;
-                }
-            };
-        });
+        ApiFixture.runOnLoop(this::suspectLoss);
+    }
+
+    private void suspectLoss() {
+        server.gateway.logVerified = false;
+        server.gateway.mayLackRows = true;
+        server.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean isLossSuspected() {
+                return true;
+            }
+        };
     }
 
     @ParameterizedTest
@@ -115,6 +118,82 @@ class ProvisionalAccountTest {
         server.gateway.returnRecords(server, lost.store);
 
         assertThat(server.api.getAccounts().listUnconfirmedUserIds()).containsExactly(USER_ID);
+        assertFormerData(resetPassword());
+    }
+
+    /** The replica's rows have the added account's values, and only its undo entries have the former holder's. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void resetAfterAHealAndAWriteToARestoredDiskReturnsTheDataOfTheFormerHolder(
+            boolean areEntriesFirst, boolean writesDuringReturn) {
+        ApiFixture healed = healAndRestoreEarlierBackup();
+        writeData(newcomer, "restored");
+
+        mergeRecords(healed, areEntriesFirst ? Table.UNDO_LOG::containsKey : ProvisionalAccountTest::isUserData);
+        if (writesDuringReturn) {
+            writeData(newcomer, "returning");
+        }
+        returnAllRecords(healed);
+
+        assertFormerData(resetPassword());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resetOnARestoredDiskBeforeTheSecondHealReturnsTheDataOfTheFormerHolder(boolean areEntriesFirst) {
+        ApiFixture healed = healAndRestoreEarlierBackup();
+        server.pullFrom(lost, formerHolder.createRoom("{}"));
+        User owner = resetPassword();
+        owner.put(DATA_PATH + "final", "{'key':'owner'}").assertOk();
+
+        mergeRecords(healed, areEntriesFirst ? Table.UNDO_LOG::containsKey : ProvisionalAccountTest::isUserData);
+        returnAllRecords(healed);
+
+        assertFormerData(owner);
+        owner.get(DATA_PATH + "final").assertBody("{'key':'owner'}");
+    }
+
+    @Test
+    void resetKeepsAWriteOfTheFormerHolderThatPrecedesTheSecondHeal() {
+        ApiFixture healed = healAndRestoreEarlierBackup();
+        server.pullFrom(lost, formerHolder.createRoom("{}"));
+        User owner = resetPassword();
+        owner.put(DATA_PATH + "m.secret_storage.default_key", "{'key':'owner'}").assertOk();
+
+        mergeRecords(healed, _ -> true);
+
+        owner.get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'owner'}");
+    }
+
+    /** The lost disk and the restored one have both written before any heal, so three versions of a row meet. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resetAfterWritesToTwoDisksReturnsTheDataOfTheFormerHolder(boolean areEntriesFirst) {
+        ApiFixture dead = writeBeforeAndAfterARestore();
+
+        if (areEntriesFirst) {
+            mergeRecords(lost, _ -> true);
+            mergeRecords(dead, Table.UNDO_LOG::containsKey);
+        } else {
+            mergeRecords(dead, ProvisionalAccountTest::isUserData);
+            mergeRecords(lost, _ -> true);
+        }
+        returnAllRecords(dead);
+
+        assertFormerData(resetPassword());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a row without its undo entry counts as the former holder's",
+            withExceptions = AssertionError.class)
+    void resetAfterWritesToTwoDisksReturnsTheDataOfTheFormerHolderIfTheEntriesReturnLast() {
+        ApiFixture dead = writeBeforeAndAfterARestore();
+
+        mergeRecords(lost, _ -> true);
+        mergeRecords(dead, ProvisionalAccountTest::isUserData);
+        returnAllRecords(dead);
+
         assertFormerData(resetPassword());
     }
 
@@ -201,6 +280,28 @@ class ProvisionalAccountTest {
         server.gateway.returnRecords(server, lost.store);
 
         reactivated.get("/sync").assertError(503, CATCHING_UP);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void reactivationGivesNoReturnedAccountToAnUnverifiedRegistration(boolean isSuspendedFirst, boolean returnsJoin) {
+        wipeServer();
+        server.gateway.mayLackRows = false;
+        server.registerUser("nurse");
+        if (isSuspendedFirst) {
+            ApiFixture.runOnLoop(() -> server.api.getAccounts().suspendUser("nurse"));
+        }
+        if (returnsJoin) {
+            server.pullFrom(lost, formerHolder.createRoom("{}"));
+        } else {
+            server.gateway.returnRecords(server, lost.store);
+        }
+
+        suspendAndReactivateAccount();
+
+        server.logIn("nurse", "new password").assertError(403, "M_FORBIDDEN");
+        assertThat(server.api.getAccounts().listLockedUserIds()).containsExactly(USER_ID);
+        resetPassword().get("/sync").assertOk();
     }
 
     @Test
@@ -314,11 +415,44 @@ class ProvisionalAccountTest {
         server = new ApiFixture(lost, backup);
     }
 
+    /** Returns the server whose disk has died after the heal. */
+    private ApiFixture healAndRestoreEarlierBackup() {
+        MemoryStore backup = server.copyStore();
+        mergeRecords(lost, _ -> true);
+        return restoreInSplit(backup);
+    }
+
+    /** Returns the server whose disk has died. */
+    private ApiFixture writeBeforeAndAfterARestore() {
+        MemoryStore backup = server.copyStore();
+        writeData(newcomer, "dead");
+        ApiFixture dead = restoreInSplit(backup);
+        writeData(newcomer, "restored");
+        return dead;
+    }
+
+    private ApiFixture restoreInSplit(MemoryStore backup) {
+        ApiFixture replaced = server;
+        restoreBackup(backup);
+        ApiFixture.runOnLoop(this::suspectLoss);
+        newcomer = server.toUser(server.logIn("nurse", "password"));
+        return replaced;
+    }
+
+    private static boolean isUserData(byte[] key) {
+        return UndoLog.TABLES.stream().anyMatch(table -> table.containsKey(key));
+    }
+
     private void returnBothAccountsToAnEmptyDisk() {
         ApiFixture added = server;
         wipeServer();
         mergeRecords(added, _ -> true);
-        mergeRecords(lost, _ -> true);
+        returnAllRecords(lost);
+    }
+
+    /** Merges the rows of {@code source} as the records of a replica, and completes the server log. */
+    private void returnAllRecords(ApiFixture source) {
+        mergeRecords(source, _ -> true);
         server.gateway.returnRecords(server, new MemoryStore());
     }
 
@@ -333,10 +467,14 @@ class ProvisionalAccountTest {
     }
 
     private User suspendAndReactivate() {
+        suspendAndReactivateAccount();
+        return server.toUser(server.logIn("nurse", "new password"));
+    }
+
+    private void suspendAndReactivateAccount() {
         ApiFixture.runOnLoop(() -> server.api.getAccounts().suspendUser("nurse"));
         ApiFixture.submitToLoop(() -> server.api.getAccounts().reactivateUser("nurse", "new password"))
                 .join();
-        return server.toUser(server.logIn("nurse", "new password"));
     }
 
     private String returnInvite() {

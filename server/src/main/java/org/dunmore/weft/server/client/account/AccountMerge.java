@@ -41,8 +41,11 @@ final class AccountMerge {
                 .put(GRANT_LOG_ID, logId);
     }
 
-    /** {@code authored} says that this disk wrote {@code preferred} after it had lost {@code other}. */
-    static ObjectNode mergeAccounts(ObjectNode preferred, ObjectNode other, boolean authored) {
+    /**
+     * @param authored whether this disk wrote {@code preferred} after it had lost {@code other}
+     * @param isUnverified whether the account was created on this disk before a replica had verified it
+     */
+    static ObjectNode mergeAccounts(ObjectNode preferred, ObjectNode other, boolean authored, boolean isUnverified) {
         AccountState state = Collections.max(List.of(AccountState.readFrom(preferred), AccountState.readFrom(other)));
         boolean replacesOther = authored && hasFurtherGrant(preferred, other);
         if (replacesOther
@@ -53,7 +56,8 @@ final class AccountMerge {
         if (!replacesOther) {
             boolean samePassword =
                     preferred.has(PASSWORD_HASH) && preferred.get(PASSWORD_HASH).equals(other.get(PASSWORD_HASH));
-            if (state == AccountState.ACTIVE && (!samePassword || other.has(LOCKED))) {
+            // A suspension discards both passwords, but does not tell which of two persons holds the account.
+            if (other.has(LOCKED) || (state == AccountState.ACTIVE ? !samePassword : isUnverified)) {
                 preferred.put(LOCKED, true);
             }
             if (!Devices.getLoginEpoch(preferred).equals(Devices.getLoginEpoch(other))) {

@@ -72,7 +72,11 @@ public final class Accounts {
         listServices()
                 .forEach(service -> statesByUser.put(service.getSenderId(context.serverName()), AccountState.ACTIVE));
         accounts.forEachLocal(this::cacheAccount);
-        accounts.setResolver(AccountMerge::mergeAccounts);
+        accounts.setResolver((preferred, other, authored) -> AccountMerge.mergeAccounts(
+                preferred,
+                other,
+                authored,
+                unverifiedAccounts.hasMark(preferred.get("user_id").stringValue())));
         accounts.addReturnListener(key -> handleReturnedAccount(key[0]));
         context.rooms().addReturnedEventListener(EventTypes.MEMBER, this::handleReturnedEvent);
         context.rooms().setEndedPositionFinder(this::findLastEndedPosition);
@@ -194,7 +198,7 @@ public final class Accounts {
         return activateUser(getExistingUserId(localpart), AccountState.ACTIVE, password);
     }
 
-    /** Ends a suspension and sets a password. Unlike {@link #resetPassword}, it does not name the holder of the user ID. */
+    /** Ends a suspension and sets a password. Unlike {@link #resetPassword}, it does not name the holder of the user ID, so a lock stays. */
     public CompletableFuture<Void> reactivateUser(String localpart, String password) {
         return activateUser(getExistingUserId(localpart), AccountState.SUSPENDED, password);
     }
@@ -208,7 +212,7 @@ public final class Accounts {
             }
             ObjectNode granted = AccountMerge.addGrant(account.deepCopy(), devices.getLogId());
             if (state == AccountState.SUSPENDED) {
-                granted.setAll(account.retain(AccountMerge.ADDED, AccountMerge.UNCONFIRMED));
+                granted.setAll(account.retain(AccountMerge.ADDED, AccountMerge.UNCONFIRMED, AccountMerge.LOCKED));
                 // The grant would otherwise let an unverified registration replace a lost account.
                 if (unverifiedAccounts.hasMark(userId)) {
                     granted.put(AccountMerge.ADDED, true);
