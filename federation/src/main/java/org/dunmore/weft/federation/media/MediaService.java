@@ -68,6 +68,7 @@ public final class MediaService {
     private final Set<MediaId> deferredDeletions = new LinkedHashSet<>();
 
     private final Alarm deletionAlarm;
+    private Consumer<MediaId> canceledDeletionListener = _ -> {};
     private Predicate<MediaId> mayLackCitations = _ -> false;
 
     /** {@code packetRoundTrips} maps a connection ID to TCP's round trip in milliseconds, or to -1 for a relayed one. */
@@ -141,7 +142,7 @@ public final class MediaService {
         String userId = reader.userId();
         return context.files().findManifest(id).thenCompose(manifest -> {
             String uploader = context.files().findUploader(id);
-            boolean erased = deferredDeletions.contains(id) && !isCited(id);
+            boolean erased = isAwaitingDeletion(id);
             boolean isUploader = userId.equals(uploader) && !context.files().isRetained(id);
             MediaMessage.Status uploadStatus = uncitedFiles.getUploadStatus(id);
             if (manifest.isPresent()
@@ -240,6 +241,16 @@ public final class MediaService {
     /** Returns whether a server at another site is fetching a file from this one. */
     public boolean isServingOtherSite() {
         return responders.values().stream().anyMatch(MediaResponder::isServingOtherSite);
+    }
+
+    /** Returns whether the upload is erased, and is kept only because a lost event may cite it. */
+    public boolean isAwaitingDeletion(MediaId id) {
+        return deferredDeletions.contains(id) && !isCited(id);
+    }
+
+    /** Sets the callback for each upload whose deferred deletion a citation has ended. */
+    public void setCanceledDeletionListener(Consumer<MediaId> listener) {
+        canceledDeletionListener = listener;
     }
 
     /** Verifies the file's citations in the background. Call it when its uploader becomes known. */
@@ -482,7 +493,9 @@ public final class MediaService {
                 deletionAlarm.wakeAfter(DELETION_RETRY_MILLIS);
                 return;
             }
-            deferredDeletions.remove(id);
+            if (deferredDeletions.remove(id) && isCited) {
+                canceledDeletionListener.accept(id);
+            }
             CompletableFuture<?> deletion = completedFuture(null);
             if (!isCited) {
                 if (uncitedFiles.isUpload(id)) {
@@ -499,7 +512,10 @@ public final class MediaService {
     }
 
     private void retryDeletions() {
-        deferredDeletions.stream().filter(mayLackCitations.negate()).toList().forEach(this::deleteAfterSync);
+        deferredDeletions.stream()
+                .filter(id -> isCited(id) || !mayLackCitations.test(id))
+                .toList()
+                .forEach(this::deleteAfterSync);
         if (!deferredDeletions.isEmpty()) {
             deletionAlarm.wakeAfter(DELETION_RETRY_MILLIS);
         }

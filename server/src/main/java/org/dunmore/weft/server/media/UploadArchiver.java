@@ -82,7 +82,7 @@ final class UploadArchiver {
         store = context.gateway().getReplicatedStore();
         archive = new UploadArchive(store);
         shares = new UploadShares(archive);
-        restorer = new UploadRestorer(archive, files);
+        restorer = new UploadRestorer(archive, files, service::isAwaitingDeletion);
         unarchivedCount = Math.toIntExact(
                 store.streamKeys(Table.UNARCHIVED_UPLOADS.createKey()).count());
     }
@@ -100,6 +100,7 @@ final class UploadArchiver {
             }
             reviewUpload(id);
         });
+        service.setCanceledDeletionListener(this::reviewUpload);
         store.addListener(Table.UPLOAD_HEADERS, key -> {
             shares.invalidateCounts();
             handleReturnedRow(UploadArchive.readId(key));

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
 
@@ -13,22 +14,24 @@ import org.dunmore.weft.federation.wire.MediaId;
 final class UploadRestorer {
     private final UploadArchive archive;
     private final MediaStore files;
+    private final Predicate<MediaId> isAwaitingDeletion;
     private final Map<MediaId, CompletableFuture<?>> restorations = new HashMap<>();
     private CompletableFuture<?> lastRestoration = completedFuture(null);
 
-    UploadRestorer(UploadArchive archive, MediaStore files) {
+    UploadRestorer(UploadArchive archive, MediaStore files, Predicate<MediaId> isAwaitingDeletion) {
         this.archive = archive;
         this.files = files;
+        this.isAwaitingDeletion = isAwaitingDeletion;
     }
 
-    /** Never fails. The file stays missing if the archive lacks a chunk or the disk is full, until a later call. */
+    /** Never fails. The file stays missing if it is erased, the archive lacks a chunk or the disk is full, until a later call. */
     CompletableFuture<?> restoreIfMissing(MediaId id) {
         UploadArchive.Header header = archive.findHeader(id);
         if (header == null) {
             return completedFuture(null);
         }
         return files.findManifest(id)
-                .thenCompose(stored -> stored.isEmpty() && archive.isComplete(id)
+                .thenCompose(stored -> stored.isEmpty() && archive.isComplete(id) && !isAwaitingDeletion.test(id)
                         ? enqueueFile(id, header.manifest()).thenApply(_ -> true)
                         : completedFuture(false))
                 .exceptionally(_ -> false);

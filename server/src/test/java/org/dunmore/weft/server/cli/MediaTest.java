@@ -412,21 +412,7 @@ class MediaTest extends FederationFixture {
     @ValueSource(strings = {"older", "backup"})
     void restoreKeepsADeferredDeletionOfTheReplacedData(String backupName) throws Exception {
         addSouth();
-        federation.addServer("west");
-        TrainingRun.joinRoom(federation.registerUser("west", "carol"), TrainingRun.createRoom(alice, "other"), "north");
-        String uri = uploadFile(alice, CONTENT);
-        String eventId = citeFile(alice, roomId, uri);
-        runOn("north", "backup", directory.resolve("older"));
-        redactEvent(eventId);
-        waitUntil(() -> !Files.exists(getUploadPath("north", uri)));
-        awaitEqualRooms();
-        runOn("north", "backup", directory.resolve("backup"));
-        federation.stopServer("west");
-        federation.stopServer("north");
-        DataDirectories.deleteDirectory(directory.resolve("north/data"));
-        runOn("north", "restore", directory.resolve("older"));
-        federation.startServer("north");
-        waitUntil(() -> runOn("north", "erase").contains("may cite it"));
+        String uri = restoreBackupThatPrecedesAnErasure();
         federation.stopServer("north");
 
         runOn("north", "restore", directory.resolve(backupName));
@@ -447,6 +433,53 @@ class MediaTest extends FederationFixture {
                 == 1);
         federation.startServer("west");
         waitUntil(() -> !Files.exists(path));
+    }
+
+    @Test
+    void copyInTheLogOfTheReplacedDataReturnsAnErasedUploadOnlyForACitation() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = restoreBackupThatPrecedesAnErasure();
+        JsonClient admin = federation.createAdminClient("north");
+        waitUntil(() -> admin.get("/status")
+                .at("/server_log/replicas")
+                .valueStream()
+                .anyMatch(replica -> replica.path("current").asBoolean(false)));
+        waitUntil(
+                () -> admin.get("/status").at("/server_log/unarchived_uploads").intValue() == 0);
+        federation.stopServer("north");
+
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+
+        waitUntil(() -> runOn("north", "erase").contains("may cite it"));
+        // West may hold a message that cites the file.
+        assertThat(downloadFile(alice, uri).statusCode()).isEqualTo(503);
+        Path path = getUploadPath("north", uri);
+        assertThat(path).doesNotExist();
+        citeFile(alice, roomId, uri);
+        waitUntil(() -> Files.exists(path));
+        awaitEqualRooms();
+        assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
+    }
+
+    /** Writes the backups "older" and "backup" around an erasure. North then runs on the first, and awaits west to delete the file. */
+    private String restoreBackupThatPrecedesAnErasure() throws Exception {
+        federation.addServer("west");
+        TrainingRun.joinRoom(federation.registerUser("west", "carol"), TrainingRun.createRoom(alice, "other"), "north");
+        String uri = uploadFile(alice, CONTENT);
+        String eventId = citeFile(alice, roomId, uri);
+        runOn("north", "backup", directory.resolve("older"));
+        redactEvent(eventId);
+        waitUntil(() -> !Files.exists(getUploadPath("north", uri)));
+        awaitEqualRooms();
+        runOn("north", "backup", directory.resolve("backup"));
+        federation.stopServer("west");
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        runOn("north", "restore", directory.resolve("older"));
+        federation.startServer("north");
+        waitUntil(() -> runOn("north", "erase").contains("may cite it"));
+        return uri;
     }
 
     @Test
