@@ -51,7 +51,7 @@ final class ReissueReview {
         this.signer = signer;
         this.jobs = jobs;
         context.rooms().addDeletionListener(reviews::remove);
-        // A redaction erases the latest copy, and an original that is current still has the same text.
+        // A redaction erases the latest copy, and a state original still has the same text.
         context.rooms().addErasureListener((room, position, _) -> {
             StoredEvent event = room.getEvent(position);
             if (event.isState()
@@ -102,7 +102,7 @@ final class ReissueReview {
                     || gateway.hasPendingEvents(room.getId())) {
                 if (erasedStateCount != room.getStateGraph().getCommittedEventCount()) {
                     erasedStateCount = room.getStateGraph().getCommittedEventCount();
-                    listStateOriginals().forEach(this::eraseUnlessCurrent);
+                    listStateOriginals().forEach(this::eraseIfCopyIsErased);
                 }
                 alarm.wakeAfter(REVIEW_DELAY_MILLIS);
                 return false;
@@ -143,7 +143,7 @@ final class ReissueReview {
                         room,
                         unrepairedOriginals.stream().map(StateEvent::getId).toList());
             }
-            originals.forEach(this::eraseUnlessCurrent);
+            originals.forEach(this::eraseIfCopyIsErased);
         }
 
         private boolean isHeldStateEvent(EventId id) {
@@ -159,12 +159,11 @@ final class ReissueReview {
                     .toList();
         }
 
-        /** The state keeps the text of an original that wins, unless the copy has lost it. */
-        private void eraseUnlessCurrent(StateEvent event) {
+        /** A merge can cancel whatever hides or replaces a state original, so it keeps its text as long as its copy does. */
+        private void eraseIfCopyIsErased(StateEvent event) {
             EventId copyId = requireNonNull(findCopyId(event.getId()));
-            if (!event.equals(room.getCurrentState().get(event.getType(), event.getStateKey()))
-                    || copyId.equals(event.getId())
-                    || !views.apply(room).isShownInFull(room.findPosition(copyId))) {
+            if (copyId.equals(event.getId())
+                    || room.getEvent(room.findPosition(copyId)).getErasureProof() != null) {
                 eraseEvent(room.getEvent(event.getPosition()));
             }
         }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
@@ -110,6 +111,48 @@ class ReissueDuringSplitTest {
         assertThat(getTopic().getId()).isEqualTo(originalId);
 
         requireRemovalOfBoth(copyId, originalId);
+    }
+
+    @Test
+    void canceledRedactionLeavesTheTextOfACurrentOriginal() {
+        EventId originalId = restoreTopicOriginal();
+
+        cancelAfterRestart(() -> fixture.redactEvent(1, originalId));
+
+        assertThat(List.of(0, 1)).allMatch(index -> isShown(index, getTopic().getId()));
+    }
+
+    @Test
+    void canceledTopicLeavesTheTextOfTheOriginalThatItReplaced() {
+        EventId originalId = restoreTopicOriginal();
+
+        cancelAfterRestart(() -> setState(remoteModerator, TOPIC, "second"));
+
+        assertThat(getTopic().getId()).isEqualTo(originalId);
+        assertThat(List.of(0, 1)).allMatch(index -> isShown(index, originalId));
+    }
+
+    /** Returns the original of a reissued topic, which is current again. A user of server 2 can demote the remote moderator. */
+    private EventId restoreTopicOriginal() {
+        EventId originalId = setState(owner, TOPIC, "first");
+        restoreBackup(rebuildServer());
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), server));
+        setLevel(owner, fixture.getUser(2), 100);
+        fixture.awaitConvergence(0, 1, 2);
+        assertThat(getTopic().getId()).isEqualTo(originalId);
+        return originalId;
+    }
+
+    /** Server 0 restarts after the remote moderator's {@code change}, and then receives a concurrent demotion. */
+    private void cancelAfterRestart(Supplier<EventId> change) {
+        fixture.splitNetwork(0, 1);
+        setLevel(fixture.getUser(2), remoteModerator, 0);
+        fixture.awaitEvent(0, change.get());
+        fixture.restartServer(0, _ -> {});
+        simulation.runFor(30_000);
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(simulation.getErasureQuarantine().toMillis() + 120_000);
+        fixture.awaitConvergence(0, 1, 2);
     }
 
     private void requireRemovalOfBoth(EventId redactedId, EventId duplicateId) {
