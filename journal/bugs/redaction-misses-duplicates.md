@@ -12,7 +12,14 @@
 
 - **Cost.** The first start after an upgrade reads the row of every event in the background. Until that ends, the member shows what it showed before, and commands that wait for the eraser wait longer.
 
-## Open
+## Repeated state events
 
-No replacement links an event that the repair has repeated to its source (`ReissuedStateTest.redactionOfALaterTopicReachesItsRepetition`).
-A replacement counts only for its origin's own events. It also makes the origin erase the source, and treat it as an original after a restore. No code was tried.
+- **Found by** the same tester (DATA-53).
+- **How it showed.** The repair after a returned original repeated a later topic. A redaction of that topic left its text in the repetition, which was the current state.
+- **Cause.** No replacement linked the two events.
+- **Fix.** `SupersededState` states a replacement with the repetition, if that has the same sender and the text. It follows the source, so no restore takes the source for an unrepaired original.
+  The origin [no longer erases a state original before its copy](canceled-redaction-erases-current-original.md), so the source keeps its text.
+  A later rebuild leaves the ID of a source in a redaction as it is, if the gap has destroyed the repetition.
+- **Test.** `ReissuedStateTest.redactionOfALaterTopicReachesItsRepetition`, `ReissueDuringSplitTest.redactionOfARepeatedTopicOrOfItsRepetitionHidesAndErasesBoth`.
+- **Cost.** One erasure event for each such repetition. A redaction of the repetition removes the source too.
+- **Open.** A replacement links only events of one sender. A substitute repeats a membership without its reason, but a setting that controls access in full, and a redaction of the source leaves that setting.

@@ -132,6 +132,7 @@ final class ReissueReview {
         /** A replacement that follows its original marks the repair as done, so no start or restore repeats that. */
         private void reviewState() {
             List<StateEvent> originals = listStateOriginals();
+            originals.forEach(this::eraseIfCopyIsErased);
             List<StateEvent> unrepairedOriginals = originals.stream()
                     .filter(original -> !replacements.isMerged(
                             original.getId(), context.identity().certificate()))
@@ -143,7 +144,6 @@ final class ReissueReview {
                         room,
                         unrepairedOriginals.stream().map(StateEvent::getId).toList());
             }
-            originals.forEach(this::eraseIfCopyIsErased);
         }
 
         private boolean isHeldStateEvent(EventId id) {

@@ -21,6 +21,7 @@ import org.dunmore.weft.core.state.LevelEntry;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.erasure.ReissueConflicts.Change;
+import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -67,8 +68,14 @@ final class SupersededState {
         // A substitute does not repeat another user's reason.
         boolean omitsText = usesSubstitute && event.getType().equals(EventTypes.MEMBER);
         byte[] content = change.entry() != null ? encodeEntry(change.entry()) : readShownContent(event, omitsText);
-        return authorEvent(
+        boolean repeatsText = change.entry() == null && !omitsText && view.isShownInFull(event.getPosition());
+        StoredEvent repetition = authorEvent(
                 listSenders(event.getSender(), usesSubstitute), event.getType(), event.getStateKey(), content);
+        // A replacement makes each redaction apply to both events, but only if they have one sender.
+        if (repetition != null && repeatsText && repetition.getSender().equals(event.getSender())) {
+            EventReissuer.recordCopy(context, room, event.getId(), repetition.getId());
+        }
+        return repetition != null;
     }
 
     /** Repeats the kick, the unban and the invite that {@code member} needs. No server can repeat the join of another's user. */
@@ -144,18 +151,17 @@ final class SupersededState {
         return Json.MAPPER.writeValueAsBytes(content);
     }
 
-    /** Returns false if the room authorizes none of {@code senders}. */
-    private boolean authorEvent(Stream<String> senders, String type, @Nullable String stateKey, byte[] content) {
+    /** Returns null if the room authorizes none of {@code senders}. */
+    private @Nullable StoredEvent authorEvent(Stream<String> senders, String type, @Nullable String stateKey, byte[] content) {
         for (String sender : senders.toList()) {
             try {
                 EventBody body = new EventBody(sender, type, stateKey, content);
                 room.getRestrictions().requirePermitted(room, body);
-                context.rooms().authorEvent(room, body);
-                return true;
+                return context.rooms().authorEvent(room, body);
             } catch (UnauthorizedException _) {
                 // The next sender may have the right.
             }
         }
-        return false;
+        return null;
     }
 }

@@ -156,13 +156,20 @@ public final class EventReissuer {
     public static boolean reissueMessage(NodeContext context, Room room, StoredEvent message) {
         StoredEvent copy = new EventReissuer(context, room, List.of(), List.of(), null).authorCopy(message.getBody());
         if (copy != null) {
-            context.store()
-                    .put(
-                            createKey(room.getId(), message.getId().toString()),
-                            copy.getId().toBytes());
-            stateReplacements(context, room, List.of(message.getId()));
+            recordCopy(context, room, message.getId(), copy.getId());
         }
         return copy != null;
+    }
+
+    /** Links the stored event {@code sourceId}, or else its latest copy, to {@code copyId}, which this server has just written. */
+    public static void recordCopy(NodeContext context, Room room, EventId sourceId, EventId copyId) {
+        EventId earlierCopyId = findCopyId(context.store(), room, sourceId);
+        if (earlierCopyId == null) {
+            context.store().put(createKey(room.getId(), sourceId.toString()), copyId.toBytes());
+            stateReplacements(context, room, List.of(sourceId));
+        } else if (!earlierCopyId.equals(sourceId)) {
+            recordCopy(context, room, earlierCopyId, copyId);
+        }
     }
 
     /** Returns the event in the form in which it stays stored, or null if it was sent again or has no content to keep. */
@@ -362,8 +369,11 @@ public final class EventReissuer {
             return eventId;
         }
         EventId newId = EventId.read(new ByteReader(value));
-        return Objects.requireNonNullElse(findCopyId(context.store(), room, newId), newId)
-                .toString();
+        EventId latestId = Objects.requireNonNullElse(findCopyId(context.store(), room, newId), newId);
+        // A gap can destroy the repetition of a state event that the room still holds.
+        return room.findPosition(latestId) < 0 && room.findPosition(EventId.parse(eventId)) >= 0
+                ? eventId
+                : latestId.toString();
     }
 
     private static byte[] createKey(RoomId roomId, String formerEventId) {

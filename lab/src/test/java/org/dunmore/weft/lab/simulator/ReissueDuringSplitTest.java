@@ -15,6 +15,8 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both sides of a split moderate. A rebuild of server 0 sends its events again after the heal, and a backup returns the originals. */
@@ -111,6 +113,23 @@ class ReissueDuringSplitTest {
         assertThat(getTopic().getId()).isEqualTo(originalId);
 
         requireRemovalOfBoth(copyId, originalId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void redactionOfARepeatedTopicOrOfItsRepetitionHidesAndErasesBoth(boolean namesRepetition) {
+        setState(owner, TOPIC, "first");
+        SimulatedServer.Snapshot backup = rebuildServer();
+        EventId sourceId = setState(owner, TOPIC, "second");
+        restoreBackup(backup);
+        EventId repetitionId = getTopic().getId();
+        assertThat(repetitionId).isNotEqualTo(sourceId);
+        // The link must outlast a restore, which repeats nothing.
+        restoreBackup(backup);
+        assertThat(getTopic().getId()).isEqualTo(repetitionId);
+        assertThat(List.of(sourceId, repetitionId)).allMatch(id -> isShown(1, id));
+
+        requireRemovalOfBoth(namesRepetition ? repetitionId : sourceId, namesRepetition ? sourceId : repetitionId);
     }
 
     @Test
