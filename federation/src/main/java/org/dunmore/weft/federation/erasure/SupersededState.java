@@ -152,7 +152,8 @@ final class SupersededState {
     }
 
     /** Returns null if the room authorizes none of {@code senders}. */
-    private @Nullable StoredEvent authorEvent(Stream<String> senders, String type, @Nullable String stateKey, byte[] content) {
+    private @Nullable StoredEvent authorEvent(
+            Stream<String> senders, String type, @Nullable String stateKey, byte[] content) {
         for (String sender : senders.toList()) {
             try {
                 EventBody body = new EventBody(sender, type, stateKey, content);

@@ -19,14 +19,17 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Two federations get the same random requests. In one, server 0 loses two segments, sends the events after them again, takes
@@ -37,6 +40,8 @@ class ReissueDifferentialTest {
     private static final String TEXT_TYPE = "org.example.text";
     private static final int LOCAL_USER_COUNT = 5;
     private static final int OWNER = 0;
+    private static final String SETTING_TYPE = "org.example.setting";
+    private static final int SETTING_SENDER = 2;
     private static final int REMOTE_MODERATOR = LOCAL_USER_COUNT;
 
     /** Only the requests of the first destroyed segment name these two. */
@@ -55,14 +60,30 @@ class ReissueDifferentialTest {
     private final List<String> history = new ArrayList<>();
     private final List<Integer> authorsByText = new ArrayList<>();
 
-    /** With seed 22, a duplicate promotion cancels the kick that precedes an invite. */
+    /** With seed 4, {@link #SETTING_SENDER} keeps the right. With seed 22, a duplicate promotion cancels the kick that precedes an invite. */
     static LongStream listSeeds() {
-        return LongStream.concat(LongStream.range(0, Long.getLong("weft.reissue.seeds", 3)), LongStream.of(22));
+        return LongStream.concat(LongStream.range(0, Long.getLong("weft.reissue.seeds", 3)), LongStream.of(4, 22));
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
     void returnedOriginalsChangeNothing(long seed) {
+        compareFederations(seed);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its sender is no longer authorized to repeat it", withExceptions = AssertionError.class)
+    void topicOfASenderWhoWasBannedAfterItStays() {
+        compareFederations(5);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no server can sign the topic of another's user", withExceptions = AssertionError.class)
+    void topicOfARemoteSenderStays() {
+        compareFederations(37);
+    }
+
+    private void compareFederations(long seed) {
         random.setSeed(seed * 7919);
         Source source = Source.values()[(int) (seed % Source.values().length)];
         Federation damaged = new Federation(seed, source);
@@ -71,7 +92,8 @@ class ReissueDifferentialTest {
 
         setMembership(GAP_MEMBER, GAP_MEMBER, "join");
         setMembership(1, GAP_TARGET, "ban");
-        setState(2, "m.room.server_acl", "value", "destroyed");
+        setState(SETTING_SENDER, SETTING_TYPE, "value", "destroyed");
+        setState(SETTING_SENDER, "m.room.server_acl", "value", "destroyed");
         fillSegment();
         IntStream.range(0, 40).forEach(_ -> sendRandomRequest(LOCAL_USER_COUNT));
         fillSegment();
@@ -106,8 +128,11 @@ class ReissueDifferentialTest {
         switch (random.nextInt(12)) {
             case 0, 1 -> sendText(sender);
             case 2, 3 -> changeRandomText(senderCount, false);
-            // No other user repeats a setting that does not control access.
-            case 4 -> setState(random.nextInt(senderCount), "m.room.guest_access", "value", "value " + history.size());
+            case 4 -> {
+                int author = random.nextInt(senderCount);
+                setState(author, "m.room.topic", "topic", "topic " + history.size());
+                setState(author, "m.room.guest_access", "value", "value " + history.size());
+            }
             case 5 -> setState(sender, EventTypes.JOIN_RULES, "join_rule", random.nextBoolean() ? "public" : "invite");
             case 6, 7 -> {
                 int user = 1 + random.nextInt(REMOTE_MODERATOR);
@@ -326,6 +351,12 @@ class ReissueDifferentialTest {
                     .toList();
         }
 
+        private static boolean permitsState(RoomState state, String userId) {
+            return state.getMembership(userId) == Membership.JOIN
+                    && state.getPowerLevels().getUserLevel(userId)
+                            >= state.getPowerLevels().getRequiredLevel(SETTING_TYPE, true);
+        }
+
         Map<String, String> describeRoom(int serverIndex) {
             Room room = fixture.getRoom(serverIndex);
             Map<String, String> description = new TreeMap<>();
@@ -346,6 +377,10 @@ class ReissueDifferentialTest {
                                     .toString());
                 }
             });
+            if (!permitsState(room.getCurrentState(), users.get(SETTING_SENDER).id())) {
+                // No other user repeats it (ReissuedStateTest.actionOfAModeratorWhoWasDemotedAfterItStays).
+                description.remove(SETTING_TYPE);
+            }
             Map<EventId, String> namesById = new HashMap<>();
             for (StoredEvent event : listShownTexts(serverIndex)) {
                 Relation relation = Relation.fromBody(event.getBody());

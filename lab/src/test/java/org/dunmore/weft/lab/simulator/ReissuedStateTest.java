@@ -165,7 +165,8 @@ class ReissuedStateTest {
         restoreBackup();
         // The checker does not know that a redaction applies to duplicates.
         simulation.checker.erasures.exemptEvent(
-                requireNonNull(fixture.getRoom(0).getCurrentState().get(TOPIC, "")).getId());
+                requireNonNull(fixture.getRoom(0).getCurrentState().get(TOPIC, ""))
+                        .getId());
 
         fixture.redactEvent(0, sourceId);
         simulation.runFor(60_000);
