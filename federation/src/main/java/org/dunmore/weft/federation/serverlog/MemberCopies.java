@@ -34,6 +34,9 @@ final class MemberCopies {
     /** An event is offered once it is this old, so that the offer causes no fetch. An unanswered offer is replaced after this time. */
     private static final long OFFER_DELAY_MILLIS = 30_000;
 
+    /** A longer tail of a room that this server has left would take the quota of rooms without another holder. */
+    private static final int MAX_DEPARTED_TAIL_EVENTS = 1024;
+
     /** The pending confirmation of the own event at {@code position}. The last {@code unsubscribedCount} checks found no subscriber. */
     private record Request(
             Room room,
@@ -121,9 +124,30 @@ final class MemberCopies {
                 IntStream.concat(headPositions, IntStream.of(findConfirmedPosition(room)))
                         .filter(position -> position >= 0)
                         .toArray());
-        if (heldEvents.contains(room.getEvent(ownPosition))) {
+        return heldEvents.contains(room.getEvent(ownPosition)) ? room.getLength() : findStartOutside(room, heldEvents);
+    }
+
+    /**
+     * Returns the start of the events that members will not return, although they hold this server's removal: they serve only
+     * its past. It is the room's length unless this server has since written a merge or erasure event, such as a report.
+     */
+    int findUnreturnableStart(Room room) {
+        int ownPosition = findLastOwnPosition(room);
+        if (ownPosition < 0
+                || room.getServers().isJoined(context.getServerName())
+                || !room.getEvent(ownPosition).isMerge()) {
             return room.getLength();
         }
+        int removalPosition = room.getServers().findRemovalPosition(context.getServerName());
+        if (removalPosition < 0 || removalPosition > ownPosition || findUnconfirmedStart(room) <= removalPosition) {
+            return room.getLength();
+        }
+        int position = findStartOutside(room, EventSet.computeCausalPast(room, removalPosition));
+        return room.getLength() - position <= MAX_DEPARTED_TAIL_EVENTS ? position : room.getLength();
+    }
+
+    /** Returns the last position after a cut point below which {@code heldEvents}, which must lack an event, has every event. */
+    private static int findStartOutside(Room room, EventSet heldEvents) {
         int position = heldEvents.findFirstGapBound();
         while (heldEvents.contains(room.getEvent(position))) {
             position++;

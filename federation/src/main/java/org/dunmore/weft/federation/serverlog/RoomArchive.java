@@ -333,6 +333,7 @@ final class RoomArchive {
                 fillSkippedRange(room, skipped);
             }
         } else if (!isIsolated
+                && memberCopies.findUnreturnableStart(room) == room.getLength()
                 && !(memberCopies.isStalled(room)
                         && memberCopies.findLastOwnPosition(room) >= index.getEndPosition(room))) {
             memberCopies.requestReceipt(room);
@@ -345,7 +346,7 @@ final class RoomArchive {
         }
     }
 
-    /** Returns whether {@code room} has a tail. It gets one if the archive lacks an own event that no member provably holds. */
+    /** Returns whether {@code room} has a tail. It gets one if the archive lacks an own event that no member provably holds and returns. */
     private boolean openTail(Room room) {
         if (index.findSkippedRange(room) != null) {
             return true;
@@ -353,7 +354,9 @@ final class RoomArchive {
         int endPosition = index.getEndPosition(room);
         int startPosition = memberCopies.findLastOwnPosition(room) < endPosition
                 ? room.getLength()
-                : Math.max(endPosition, memberCopies.findUnconfirmedStart(room));
+                : Math.max(
+                        endPosition,
+                        Math.min(memberCopies.findUnconfirmedStart(room), memberCopies.findUnreturnableStart(room)));
         if (startPosition < room.getLength()) {
             index.putSkippedRange(room, new ChunkIndex.SkippedRange(endPosition, startPosition));
         }

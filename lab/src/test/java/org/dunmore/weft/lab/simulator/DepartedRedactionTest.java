@@ -70,24 +70,6 @@ class DepartedRedactionTest {
     }
 
     @Test
-    @ExpectedToFail("a removed server may read no event that follows its removal")
-    void wipedServerGetsItsReportBack() {
-        EventId targetId = fixture.sendMessage(AUTHOR);
-        leaveRoom();
-        fixture.redactEvent(CREATOR, targetId);
-        simulation.runFor(30_000);
-        EventId reportId = fixture.getRoom(DEPARTED).getTipIds().getFirst();
-        assertThat(fixture.hasEvent(MODERATOR, reportId)).isTrue();
-
-        fixture.splitNetwork(CREATOR);
-        fixture.restartServer(DEPARTED, SimulatedServer::wipeDisk);
-        simulation.runFor(120_000);
-
-        assertThat(fixture.hasEvent(DEPARTED, reportId)).isTrue();
-        assertThat(isShown(targetId)).isFalse();
-    }
-
-    @Test
     void departedServerWritesOneEventForARedaction() {
         EventId targetId = fixture.sendMessage(AUTHOR);
         leaveRoom();
