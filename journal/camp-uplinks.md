@@ -73,6 +73,33 @@ At 16 kbit/s, `NarrowbandTest`'s seeds 1 to 8 now meet their bound of about 130 
 - **Directory transfers under grants**, for joins across a congested link. The last join still took 140 to 150 s, because about 170 copies of the directory cross on the joins' own connections.
 - **A wrong guess:** that camps echoed the hub's events. Duplicates were under 5% of an uplink's packs in each traced run.
 
+## Three further seeds, NAT and small hubs
+
+`./weft scenario simulate camps.json --seed N` at 0aa6b867, one run each. Thirty real servers need more than the six cores that were free, so none ran. **P4 holds in two of the three.**
+
+| Seed | Floor, s | P4's bound, s | Heal, s | P4 |
+|---|---|---|---|---|
+| 61001 | 52.5 | 88.7 | 82.6 | Holds |
+| 61002 | 77.3 | 125.9 | 132.6 | **Broken** |
+| 61003 | 63.3 | 105.0 | 96.7 | Holds |
+
+In seed 61002, an uplink of 96 kbit/s is 98% full for the whole heal, without a duplicate event. Of its 1,557 kB, the gap is 870, acknowledgements and headers 414, live events 137, and handshakes, dials and control messages 105. That is the steady cost above, not a stall.
+
+Two attempts on generated networks of camps, one simulated run each. Neither was kept, and P4's bound is 60 s for both.
+
+| Network | Variant | Heal, s |
+|---|---|---|
+| 430, camps behind NAT | Unchanged | 118 |
+| | A server behind NAT takes no other as a neighbor while a member with an address is usable | 120 |
+| | Control: the same file without NAT | 104 |
+| 103, a hub of six | Unchanged | 126 |
+| | Sites of four to seven servers rank above camps | 83 |
+
+- **NAT is the smaller cause in 430.** One camp has three servers on 60 kbit/s, which is full throughout, with or without NAT. Of its 889 kB, the gap is 64, relayed connections 232, acknowledgements and headers 337, live events 115, and handshakes, dials and control messages 115.
+  Two servers without addresses cannot dial each other. A local address for that would be a new field of the descriptor.
+- **The ranking of a small hub is a wrong decision, but changing it does not restore P4.** All members must derive one ranking, or parents can form a cycle. Servers of 0.4.0 keep the present one, so the change also needs a way for a room's members to agree on it.
+  `LateHealTest.campsOfASmallHubHealWithinTheirBound` is expected to fail.
+
 ## Not built
 
 | Design | Why |

@@ -85,3 +85,4 @@ The 13 other misses that were also run without these changes took 20.8 s on aver
   Another took 74 s because the old route's queue estimate made that link look busy, and takes 58 s now that a new route clears it.
 - A repeated range that a relay lacks in part waits half a period for its next source.
 - Network 700180 took 82 s before, 67 s in the sweep and 41 s on a later commit. Its cut divides both sites, one pair joins the sides, and the gap crosses 0.54 Mbit/s nearly four times.
+  See [its trace](bugs/one-pair-heals-late-beside-floods.md).

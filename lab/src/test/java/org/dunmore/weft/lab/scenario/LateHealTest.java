@@ -20,6 +20,16 @@ class LateHealTest {
         assertThat(result.listMisses()).as(result.formatLine()).doesNotContain(SweepResult.Check.P4);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a hub of under eight servers does not rank above its camps, and control messages fill uplinks",
+            withExceptions = AssertionError.class)
+    void campsOfASmallHubHealWithinTheirBound() {
+        SweepResult result = SweepResult.simulateNetwork(new CampScenarioGenerator(103));
+
+        assertThat(result.listMisses()).as(result.formatLine()).doesNotContain(SweepResult.Check.P4);
+    }
+
     /** Six seeds take 23 to 41 s. The limit is the heal target, not P4's 60 s. */
     @Test
     @ExpectedToFail(
@@ -52,7 +62,7 @@ class LateHealTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the gap crosses the thin link several times", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "hostile servers take half of the thin link", withExceptions = AssertionError.class)
     void sidesThatOnePairJoinsHealWithinTheirTarget() {
         SweepResult result = SweepResult.simulateNetwork(new ScenarioGenerator(700_180));
 
