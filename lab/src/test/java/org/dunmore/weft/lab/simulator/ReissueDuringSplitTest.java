@@ -32,6 +32,8 @@ class ReissueDuringSplitTest {
     private final SimulatedUser owner;
     private final SimulatedUser remoteModerator;
 
+    private final SimulatedUser earlyModerator = simulation.getServer(1).getUser("early");
+
     ReissueDuringSplitTest() {
         simulation.enableServerLogs();
         simulation.disableEventChecks();
@@ -43,6 +45,10 @@ class ReissueDuringSplitTest {
         simulation.awaitResult(owner.setPowerLevels(fixture.roomId(), Map.of(remoteModerator, 90, localModerator, 50)));
         fixture.awaitConvergence(0, 1);
         fixture.sendMessages(0, SEGMENT_LENGTH - fixture.getRoom(0).getLength());
+        fixture.awaitConvergence(0, 1);
+        // Only the destroyed segment shows that server 0 held this promotion before the split.
+        simulation.awaitResult(remoteModerator.setPowerLevels(
+                fixture.roomId(), Map.of(remoteModerator, 90, localModerator, 50, earlyModerator, 50)));
         fixture.awaitConvergence(0, 1);
         fixture.splitNetwork(0);
         // These make an original deeper than its copy, so that it wins.
@@ -80,6 +86,15 @@ class ReissueDuringSplitTest {
         rebuildServer();
 
         assertThat(getState().getPowerLevels().getUserLevel(member.id())).isZero();
+    }
+
+    @Test
+    void copyOfABanLeavesAPromotionThatPrecededItsOriginal() {
+        promoteDuringBan();
+
+        rebuildServer();
+
+        assertThat(getState().getPowerLevels().getUserLevel(earlyModerator.id())).isEqualTo(50);
     }
 
     @Test
@@ -212,7 +227,7 @@ class ReissueDuringSplitTest {
     }
 
     private void setLevel(SimulatedUser sender, SimulatedUser target, int level) {
-        Map<SimulatedUser, Integer> levels = new HashMap<>(Map.of(remoteModerator, 90, localModerator, 50));
+        Map<SimulatedUser, Integer> levels = new HashMap<>(Map.of(remoteModerator, 90, localModerator, 50, earlyModerator, 50));
         levels.put(target, level);
         simulation.awaitResult(sender.setPowerLevels(fixture.roomId(), levels));
     }

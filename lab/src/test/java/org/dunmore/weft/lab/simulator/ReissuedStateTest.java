@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DamageReport;
@@ -172,6 +173,25 @@ class ReissuedStateTest {
         simulation.runFor(60_000);
 
         assertThat(readTopic()).doesNotContain("later");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a replacement links only events of one sender", withExceptions = AssertionError.class)
+    void redactionOfASettingReachesItsRepetitionByASubstitute() {
+        SimulatedUser sender = fixture.getUser(1);
+        simulation.awaitResult(owner.setPowerLevels(fixture.roomId(), Map.of(sender, 50)));
+        fixture.awaitConvergence(0, 1);
+        EventId sourceId = simulation.awaitResult(sender.sendEvents(
+                fixture.roomId(),
+                List.of(sender.createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"public\",\"note\":\"text\"}"))));
+        restoreBackup();
+
+        fixture.redactEvent(1, sourceId);
+        simulation.runFor(60_000);
+
+        Room room = fixture.getRoom(1);
+        int position = requireNonNull(room.getCurrentState().get(EventTypes.JOIN_RULES, "")).getPosition();
+        assertThat(fixture.getServer(1).getProcess().getView(room).isShownInFull(position)).isFalse();
     }
 
     @Test
