@@ -20,6 +20,6 @@
 - **Fix.** `SupersededState` states a replacement with the repetition, if that has the same sender and the text. It follows the source, so no restore takes the source for an unrepaired original.
   The origin [no longer erases a state original before its copy](canceled-redaction-erases-current-original.md), so the source keeps its text.
   A later rebuild leaves the ID of a source in a redaction as it is, if the gap has destroyed the repetition.
-- **Test.** `ReissuedStateTest.redactionOfALaterTopicReachesItsRepetition`, `ReissueDuringSplitTest.redactionOfARepeatedTopicOrOfItsRepetitionHidesAndErasesBoth`.
+- **Test.** `ReissuedStateTest.redactionOfALaterTopicReachesItsRepetition`, `ReissueDuringSplitTest.redactionOfARepeatedTopicOrOfItsRepetitionHidesAndErasesBoth` and `reissuedRedactionNamesTheSourceOfADestroyedRepetition`.
 - **Cost.** One erasure event for each such repetition. A redaction of the repetition removes the source too.
-- **Open.** A replacement links only events of one sender. A substitute repeats a membership without its reason, but a setting that controls access in full, and a redaction of the source leaves that setting.
+- **Open.** A replacement links only events of one sender. A substitute repeats a membership without its reason, but a setting that controls access in full, and a redaction of the source leaves that setting (`ReissuedStateTest.redactionOfASettingReachesItsRepetitionByASubstitute`).

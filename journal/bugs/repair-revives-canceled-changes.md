@@ -13,4 +13,12 @@
 ## Open
 
 The copy of a demotion or a ban follows whatever the heal has delivered, so it does not cancel its target's changes from the split (`copyOfABanCancelsAPromotionOfTheSplit`).
-A copy would have to cite only the events that its original followed. That forks the server's own chain, and no code was tried.
+A copy would have to cite only the events that its original followed, and the destroyed events were the only record of those.
+
+| Attempt | Result |
+|---|---|
+| The copy cites only the head of the server's own chain | It cancels nothing: that head already follows the heal |
+| The copy forks the chain at the last event before the gap | It cancels the promotion of the split. It also cancels one that the server had received before the ban, in the destroyed segment (`copyOfABanLeavesAPromotionThatPrecededItsOriginal`) |
+
+The second attempt was not kept, because it undoes ancestors (P6), and so would lift bans too. After the heal a peer returns both promotions alike.
+Timestamps cannot separate them: the split can start at any time within the gap, and the target's server chooses them.

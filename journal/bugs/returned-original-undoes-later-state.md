@@ -21,3 +21,12 @@ No server can sign the join of another server's user (`laterJoinOfARemoteUserSta
 | Cancel the original by a concurrent event | Only a kick, ban or demotion of its sender does so. That cancels their other events too, and a creator has none |
 | Never import an original | A late member's later events descend from it, so the room would never converge |
 | Let a restore omit the originals | It would also omit other servers' events that follow them. The destroyed events would return without the originals that had replaced their values |
+
+The user's own server could join again by itself. It has lost the right to read the repair, so it would need a stored, repeated join that another server's statement starts. No code was tried.
+
+A name, a topic or a custom setting reverts if its sender cannot repeat it. `ReissueDifferentialTest` loses a topic with the seeds 5, 13, 25, 36, 37 and 54 of the first 60, so it fails with those.
+
+| Sender | Why it stays open | Test |
+|---|---|---|
+| Has lost the right | A new event of that user follows a revocation or is concurrent with it, so it is rejected or canceled. Only a substitute or a false promotion avoids that, and [both are wrong answers](repair-revives-canceled-changes.md) | `topicOfASenderWhoWasBannedAfterItStays` |
+| Is another server's user | That server would have to run the comparison whenever a peer states a replacement, with a limit on the work. No code was tried | `topicOfARemoteSenderStays` |

@@ -11,9 +11,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,7 +96,8 @@ class ReissueDuringSplitTest {
 
         rebuildServer();
 
-        assertThat(getState().getPowerLevels().getUserLevel(earlyModerator.id())).isEqualTo(50);
+        assertThat(getState().getPowerLevels().getUserLevel(earlyModerator.id()))
+                .isEqualTo(50);
     }
 
     @Test
@@ -145,6 +148,37 @@ class ReissueDuringSplitTest {
         assertThat(List.of(sourceId, repetitionId)).allMatch(id -> isShown(1, id));
 
         requireRemovalOfBoth(namesRepetition ? repetitionId : sourceId, namesRepetition ? sourceId : repetitionId);
+    }
+
+    @Test
+    void reissuedRedactionNamesTheSourceOfADestroyedRepetition() {
+        setState(owner, TOPIC, "first");
+        SimulatedServer.Snapshot backup = rebuildServer();
+        EventId sourceId = setState(owner, TOPIC, "second");
+        simulation.runFor(5000);
+        SimulatedServer.Snapshot memberBackup = fixture.getServer(1).takeSnapshot();
+        restoreBackup(backup);
+        StateEvent repetition = getTopic();
+        int position = fixture.getRoom(0).findPosition(repetition.getId());
+        fixture.splitNetwork(0);
+        fixture.restartServer(1, stopped -> stopped.restoreBackup(memberBackup));
+        fixture.sendMessages(0, SEGMENT_LENGTH);
+        simulation.awaitResult(localModerator.sendEvents(
+                fixture.roomId(),
+                List.of(localModerator.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + sourceId + "\"}"))));
+
+        server.getProcess()
+                .disk
+                .delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), position - position % SEGMENT_LENGTH));
+        simulation.awaitResult(owner.createRoom("invite"));
+        fixture.restartServer(0, SalvageTest::rebuildStore);
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(30_000);
+        server.getProcess().runTask(server.getNode().getRecovery()::acceptLoss);
+        simulation.runFor(60_000);
+
+        assertThat(fixture.hasEvent(1, repetition.getId())).isFalse();
+        assertThat(isShown(1, sourceId)).isFalse();
     }
 
     @Test
@@ -227,7 +261,8 @@ class ReissueDuringSplitTest {
     }
 
     private void setLevel(SimulatedUser sender, SimulatedUser target, int level) {
-        Map<SimulatedUser, Integer> levels = new HashMap<>(Map.of(remoteModerator, 90, localModerator, 50, earlyModerator, 50));
+        Map<SimulatedUser, Integer> levels =
+                new HashMap<>(Map.of(remoteModerator, 90, localModerator, 50, earlyModerator, 50));
         levels.put(target, level);
         simulation.awaitResult(sender.setPowerLevels(fixture.roomId(), levels));
     }

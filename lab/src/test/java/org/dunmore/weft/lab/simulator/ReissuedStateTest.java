@@ -190,8 +190,10 @@ class ReissuedStateTest {
         simulation.runFor(60_000);
 
         Room room = fixture.getRoom(1);
-        int position = requireNonNull(room.getCurrentState().get(EventTypes.JOIN_RULES, "")).getPosition();
-        assertThat(fixture.getServer(1).getProcess().getView(room).isShownInFull(position)).isFalse();
+        int position = requireNonNull(room.getCurrentState().get(EventTypes.JOIN_RULES, ""))
+                .getPosition();
+        assertThat(fixture.getServer(1).getProcess().getView(room).isShownInFull(position))
+                .isFalse();
     }
 
     @Test
