@@ -5,4 +5,5 @@
 - **Cause.** The erasure removes the mark, which names the changes that a receipt covers.
 - **Fix.** Clients get 403 for the redaction of such an event, unless it has other content. A second receipt was rejected, because it would follow the later decisions.
 - **Test.** `UpgradeVerdictTest.clientCannotRedactAReceiptOrACancellation`.
-- **Open.** A server of 0.4.0 or a hostile one can still redact them: `UpgradeVerdictTest.erasureOfItsReceiptsRevivesNoRefusedBan`. A change of the redaction rules would not bind a server that has already erased the content.
+- **Second fix.** An origin does not erase a record that a server of 0.4.0 or a hostile one has redacted: `QuarantineTest.originErasesARecordOfAnUpgradeOnlyIfItHasOtherContent`.
+- **Open.** An operator who names the event, or a hostile origin, can still erase it: `UpgradeVerdictTest.erasureOfItsReceiptsRevivesNoRefusedBan`. A change of the redaction rules would not bind a server that has already erased the content.

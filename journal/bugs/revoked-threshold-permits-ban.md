@@ -1,7 +1,8 @@
 # A revoked threshold in a replacement still permits a ban
 
-- **Found by** a tester of the fixes, on real servers (RIGHT-38).
+- **Found by** a tester of the fixes, on real servers.
 - **How it shows.** A revoked lowering of `ban` in a replacement still permits a concurrent ban of the old room. Unban the user.
-- **Cause.** A change that was accepted only by a revoked decision stays accepted.
-- **Fix.** None was tried.
-- **Test.** None yet.
+- **Cause.** `CopySource` accepted a change if all decisions permitted it, and omitted the revoked ones only after a refusal.
+- **Fix.** A change is judged once, without the revoked decisions.
+- **Test.** `UpgradeVerdictTest.revokedLoweringOfAThresholdPermitsNoBan`.
+- **Cost.** The rights of the decisions that concern a change are now checked for an accepted change too.

@@ -256,10 +256,12 @@ public final class Redactions {
                 .anyMatch(position -> computeErasureEffect(room.getEvent(position), target) == Effect.APPLIED);
     }
 
-    /** As {@link #computeEffect}, but {@link Effect#INVALID} for a contested redaction, which never justifies an erasure. */
+    /** As {@link #computeEffect}, but {@link Effect#INVALID} for a contested redaction, and for one of an {@linkplain UpgradeRecords upgrade record}. Those never justify an erasure. */
     public Effect computeErasureEffect(StoredEvent redaction, StoredEvent target) {
         Effect effect = computeEffect(redaction, target);
-        return effect != Effect.INVALID && isContested(redaction, target) ? Effect.INVALID : effect;
+        return effect != Effect.INVALID && (isContested(redaction, target) || UpgradeRecords.isRecord(target))
+                ? Effect.INVALID
+                : effect;
     }
 
     /**

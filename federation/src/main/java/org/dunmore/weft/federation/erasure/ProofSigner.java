@@ -15,6 +15,7 @@ import org.dunmore.weft.core.graph.RoomTombstone;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.UpgradeRecords;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.gateway.Delivery;
 import org.dunmore.weft.federation.gateway.OfferDelivery;
@@ -86,6 +87,11 @@ final class ProofSigner {
         Room room = context.rooms().findRoom(request.roomId());
         int position = room == null ? -1 : room.findPosition(request.eventId());
         Event lostTarget = position < 0 ? decodeTarget(request) : null;
+        if (lostTarget != null
+                ? UpgradeRecords.isRecord(lostTarget.body())
+                : room != null && position >= 0 && UpgradeRecords.isRecord(room.getEvent(position))) {
+            return createReceipt(request, true, null);
+        }
         if (room == null && lostTarget != null) {
             return answerFromTombstone(requesterName, request, lostTarget);
         }

@@ -15,6 +15,7 @@ import org.dunmore.weft.federation.wire.Message.ErasureRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An origin confirms another user's redaction after the quarantine, which counts only running time. */
@@ -51,6 +52,38 @@ class QuarantineTest {
         assertThat(getProcess(CREATOR).getView(room).isShownInFull(room.findPosition(target)))
                 .isFalse();
         assertErasureAfter(QUARANTINE_MILLIS, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            change_receipt | {"org.dunmore.weft.copy_of":{}} | false | false
+            change_receipt | {"org.dunmore.weft.copy_of":{}} | true | false
+            seal_receipt | {"org.dunmore.weft.copy_of":{}} | false | false
+            redaction_cancellation | {"org.dunmore.weft.copy_of":{},"canceled":true} | false | false
+            tombstone_exclusion | {"replacement_room":"ROOM","users":["@a:b"]} | false | false
+            tombstone_exclusion | {"replacement_room":"ROOM","users":["text"]} | false | true
+            change_receipt | {"org.dunmore.weft.copy_of":{},"body":"text"} | false | true
+            change_receipt | {"org.dunmore.weft.copy_of":{},"body":"text"} | true | true
+            """)
+    void originErasesARecordOfAnUpgradeOnlyIfItHasOtherContent(
+            String typeSuffix, String content, boolean hasOriginLeft, boolean expectsErasure) {
+        SimulatedUser author = fixture.getUser(ORIGIN);
+        fixture.awaitEvent(
+                ORIGIN,
+                simulation.awaitResult(fixture.getUser(CREATOR)
+                        .setPowerLevels(fixture.roomId(), Map.of(author, 50, fixture.getUser(MODERATOR), 50))));
+        String json = content.replace("ROOM", fixture.roomId().toString());
+        target = simulation.awaitResult(author.sendEvents(
+                fixture.roomId(), List.of(author.createBody("org.dunmore.weft." + typeSuffix, "", json))));
+        fixture.awaitConvergence(CREATOR, MODERATOR, ORIGIN);
+        if (hasOriginLeft) {
+            leaveRoom(ORIGIN);
+        }
+        fixture.redactEvent(MODERATOR, target);
+        simulation.runFor(2 * QUARANTINE_MILLIS + MARGIN_MILLIS);
+
+        assertThat(ALL_SERVERS).allMatch(index -> isErased(index) == expectsErasure);
+        assertThat(requestProof(CREATOR, fixture, target).proof() != null).isEqualTo(expectsErasure);
     }
 
     @Test

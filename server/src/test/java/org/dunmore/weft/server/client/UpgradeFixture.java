@@ -106,6 +106,10 @@ abstract class UpgradeFixture {
 
     /** Redacts the event that {@code key} has in the current state. */
     void redactState(User sender, String roomId, String key) {
+        requestRedaction(sender, roomId, key).assertOk();
+    }
+
+    ApiFixture.Reply requestRedaction(User sender, String roomId, String key) {
         String eventId = sender.get("/rooms/" + roomId + "/state")
                 .assertOk()
                 .valueStream()
@@ -116,7 +120,6 @@ abstract class UpgradeFixture {
                 .orElseThrow()
                 .get("event_id")
                 .stringValue();
-        sender.put("/rooms/" + roomId + "/redact/" + eventId + "/" + eventId, "{}")
-                .assertOk();
+        return sender.put("/rooms/" + roomId + "/redact/" + eventId + "/" + eventId, "{}");
     }
 }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
@@ -8,12 +9,14 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The effects of an old room's later events on its replacements, and the reverse. */
@@ -47,6 +50,26 @@ class UpgradeOldRoomTest extends UpgradeFixture {
                         .assertOk()
                         .toString())
                 .contains(newId)
+                .doesNotContain(withdrawnId);
+    }
+
+    /** Release 0.4.0 writes only the second tombstone, and takes a first one that has its link for a concurrent upgrade. */
+    @Test
+    @ExpectedToFail(
+            value = "only the upgrader's server redacts ended tombstones",
+            withExceptions = AssertionError.class)
+    void upgradeThatThePreviousReleaseRepeatsShowsNoLinkToTheWithdrawnRoom() {
+        String withdrawnId = upgradeAndMove(roomId);
+        putState(creator, roomId, TOMBSTONE, "{}");
+        String newId = creator.createRoom("{'creation_content':{'predecessor':{'room_id':'%s'}}}".formatted(roomId));
+        byte[] content = "{\"replacement_room\":\"%s\"}".formatted(newId).getBytes(UTF_8);
+        ApiFixture.runOnLoop(
+                () -> west.rooms.authorEvent(west.getRoom(roomId), new EventBody(creator.id, TOMBSTONE, "", content)));
+        federation.awaitQuiescence();
+
+        assertThat(admin.get("/rooms/" + roomId + "/messages?dir=b&limit=100")
+                        .body()
+                        .toString())
                 .doesNotContain(withdrawnId);
     }
 

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
@@ -11,11 +12,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
@@ -32,6 +36,7 @@ class UpgradeRevocationTest extends UpgradeFixture {
     private static final String TOMBSTONE = "m.room.tombstone";
     private static final String EXCLUSION = "org.dunmore.weft.tombstone_exclusion/";
     private static final String JOIN_RULES = "m.room.join_rules";
+    private static final long MAX_TASK_BYTES = 5_000_000;
 
     private final String roomId = createRoom(DEFAULT_VERSION, 100);
 
@@ -400,6 +405,77 @@ class UpgradeRevocationTest extends UpgradeFixture {
     /** The bytes that the event loop allocates while a timer is due measure the work for which another user's send waits. */
     @Test
     void levelEditsInAChainOfUpgradesDelayNoOtherTask() {
+        List<String> chainIds = createRoomsWithLevelEdits();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        Queue<Long> samples = new ConcurrentLinkedQueue<>();
+        Future<?> sampler = west.context
+                .eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> samples.add(threads.getCurrentThreadAllocatedBytes()), 0, 1, TimeUnit.MILLISECONDS);
+        try {
+            linkRooms(chainIds);
+            federation.awaitQuiescence();
+        } finally {
+            sampler.cancel(false);
+        }
+
+        List<Long> totalBytes = List.copyOf(samples);
+        long maxBytes = IntStream.range(1, totalBytes.size())
+                .mapToLong(index -> totalBytes.get(index) - totalBytes.get(index - 1))
+                .max()
+                .orElseThrow();
+        assertThat(maxBytes)
+                .as("the bytes allocated between two runs of the timer")
+                .isLessThan(MAX_TASK_BYTES);
+    }
+
+    /** A background task measures the bytes that other tasks allocate between its turns, and sends a message after each of those tasks. */
+    @Test
+    @ExpectedToFail(
+            value = "each event discards the verdicts, so the budget grows",
+            withExceptions = AssertionError.class)
+    void messagesInAChainWithLevelEditsLengthenNoTask() {
+        List<String> chainIds = createRoomsWithLevelEdits();
+        linkRooms(chainIds);
+        federation.awaitQuiescence();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        AtomicLong maxBytes = new AtomicLong();
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        Room lastRoom = west.getRoom(chainIds.getLast());
+        Runnable sender = new Runnable() {
+            private long previousBytes = Long.MAX_VALUE;
+
+            @Override
+            public void run() {
+                long bytes = threads.getCurrentThreadAllocatedBytes() - previousBytes;
+                maxBytes.accumulateAndGet(bytes, Math::max);
+                if (completion.isDone()
+                        || bytes >= MAX_TASK_BYTES
+                        || lastRoom.getCurrentState().getMembership(guest.id) == Membership.BAN) {
+                    completion.complete(null);
+                    return;
+                }
+                if (bytes > 10_000) {
+                    west.rooms.authorEvent(
+                            lastRoom, new EventBody(member.id, "m.room.message", null, "{}".getBytes(UTF_8)));
+                }
+                west.context.backgroundTasks().appendTask("sender", this);
+                previousBytes = threads.getCurrentThreadAllocatedBytes();
+            }
+        };
+        ApiFixture.runOnLoop(() -> {
+            west.rooms.authorEvent(
+                    west.getRoom(chainIds.get(chainIds.size() - 2)),
+                    new EventBody(member.id, "m.room.member", guest.id, "{\"membership\":\"ban\"}".getBytes(UTF_8)));
+            sender.run();
+        });
+        completion.orTimeout(2, TimeUnit.MINUTES).join();
+        federation.awaitQuiescence();
+
+        assertThat(maxBytes.get()).as("the bytes allocated between two turns").isLessThan(MAX_TASK_BYTES);
+    }
+
+    private List<String> createRoomsWithLevelEdits() {
         List<String> chainIds = new ArrayList<>();
         while (chainIds.size() < 8) {
             String predecessor =
@@ -413,37 +489,21 @@ class UpgradeRevocationTest extends UpgradeFixture {
                 setLevel(member, id, member, level);
             }
         }
-        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        Queue<Long> samples = new ConcurrentLinkedQueue<>();
-        Future<?> sampler = west.context
-                .eventLoop()
-                .scheduleWithFixedDelay(
-                        () -> samples.add(threads.getCurrentThreadAllocatedBytes()), 0, 1, TimeUnit.MILLISECONDS);
-        try {
-            // In this order, the last tombstone joins two chains of equal length.
-            for (int index : IntStream.range(1, chainIds.size())
-                    .boxed()
-                    .sorted(Comparator.comparingInt(Integer::lowestOneBit))
-                    .toList()) {
-                putState(
-                        creator,
-                        chainIds.get(index - 1),
-                        TOMBSTONE,
-                        "{'replacement_room':'%s'}".formatted(chainIds.get(index)));
-            }
-            federation.awaitQuiescence();
-        } finally {
-            sampler.cancel(false);
-        }
+        return chainIds;
+    }
 
-        List<Long> totalBytes = List.copyOf(samples);
-        long maxBytes = IntStream.range(1, totalBytes.size())
-                .mapToLong(index -> totalBytes.get(index) - totalBytes.get(index - 1))
-                .max()
-                .orElseThrow();
-        assertThat(maxBytes)
-                .as("the bytes allocated between two runs of the timer")
-                .isLessThan(5_000_000);
+    private void linkRooms(List<String> chainIds) {
+        // In this order, the last tombstone joins two chains of equal length.
+        for (int index : IntStream.range(1, chainIds.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(Integer::lowestOneBit))
+                .toList()) {
+            putState(
+                    creator,
+                    chainIds.get(index - 1),
+                    TOMBSTONE,
+                    "{'replacement_room':'%s'}".formatted(chainIds.get(index)));
+        }
     }
 
     @Test
@@ -558,9 +618,6 @@ class UpgradeRevocationTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the entries of users are repeated in the old room",
-            withExceptions = AssertionError.class)
     void lowerDefaultLevelOfTheReplacementBindsInTheOldRoom() {
         setThreshold(creator, roomId, "users_default", 50);
         setThreshold(creator, upgradeAndMove(roomId), "users_default", 0);

@@ -45,6 +45,16 @@ class UpgradeSealTest extends UpgradeFixture {
     }
 
     @Test
+    void clientCannotRedactASealReceipt() {
+        upgradeAndSeal();
+        putState(creator, roomId, sealKey, "{'sealed':true}");
+        assertMessageStatus(404);
+
+        requestRedaction(creator, newId, "org.dunmore.weft.seal_receipt/user:" + member.id)
+                .assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
     void redactedReasonOfACopiedSealRevealsNothingAndTheOldRoomCanStillLiftIt() {
         newId = upgradeAndMove(roomId);
         federation.splitOff(east, north);

@@ -58,11 +58,7 @@ class UpgradeVerdictTest extends UpgradeFixture {
     @ValueSource(strings = {"threshold", "promotion", "ban", "kick", "demotion"})
     void revokedDecisionRefusesNoBan(String decision) {
         User helper = addHelper();
-        federation.isolateServers();
-        moderator.changeMembership(roomId, "ban", member.id).assertOk();
-        setLevel(admin, roomId, helper, 0);
-        String newId = upgradeRoom(creator, roomId);
-        awaitMembership(newId, helper, "join");
+        String newId = upgradeConcurrentlyWithBanAndDemotion(helper);
         switch (decision) {
             case "threshold" -> setThreshold(helper, newId, "ban", 75);
             case "promotion" -> setLevel(helper, newId, member, 50);
@@ -103,6 +99,22 @@ class UpgradeVerdictTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(readMembership(newId, member)).isEqualTo(variant.equals("restricted") ? "join" : "ban");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revokedLoweringOfAThresholdPermitsNoBan(boolean isBanCopiedFirst) {
+        User helper = addHelper();
+        String newId = upgradeConcurrentlyWithBanAndDemotion(helper);
+        setThreshold(creator, newId, "ban", 75);
+        setThreshold(helper, newId, "ban", 50);
+        federation.splitOff(isBanCopiedFirst ? north : east);
+        federation.awaitQuiescence();
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(readValue(newId, "m.room.power_levels", "/ban")).isEqualTo("75");
+        assertThat(readMembership(newId, member)).isEqualTo("join");
     }
 
     @Test
@@ -204,6 +216,16 @@ class UpgradeVerdictTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(readMembership(newId, invitee)).isEqualTo("invite");
+    }
+
+    /** Returns a replacement whose server lacks the moderator's ban of the member, and the demotion of {@code helper}. */
+    private String upgradeConcurrentlyWithBanAndDemotion(User helper) {
+        federation.isolateServers();
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        setLevel(admin, roomId, helper, 0);
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, helper, "join");
+        return newId;
     }
 
     /** Returns a replacement that has promoted the member, and has refused a concurrent ban of that user. */

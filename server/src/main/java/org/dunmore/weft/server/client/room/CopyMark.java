@@ -10,6 +10,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.UpgradeRecords;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -23,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  *     {@code replaces}, the previous event of the key; {@code redacted}; {@code omissions}; {@code pending}; and {@code backward}, for a copy in an old room
  */
 record CopyMark(ObjectNode json) {
-    static final String PROPERTY = "org.dunmore.weft.copy_of";
+    static final String PROPERTY = UpgradeRecords.MARK_PROPERTY;
 
     /** The most earlier copies that one mark lists. */
     static final int MAX_ATTESTED_COUNT = 8;

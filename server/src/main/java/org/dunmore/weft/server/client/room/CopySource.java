@@ -44,7 +44,7 @@ final class CopySource {
     private final @Nullable EntryMerger strictMerger;
     private int grantDepth;
 
-    /** The decisions that {@code strictMerger} revokes refuse nothing. If it is null, all decisions count. */
+    /** The decisions that {@code strictMerger} revokes neither refuse nor permit anything. If it is null, all decisions count. */
     CopySource(UpgradeGraph graph, Room room, Room replacement, @Nullable EntryMerger strictMerger) {
         this.room = room;
         this.strictMerger = strictMerger;
@@ -86,11 +86,9 @@ final class CopySource {
         return copies.anyMatch(copy -> isPermittedAt(write, copy));
     }
 
-    /** Only a refusal needs the checks of the decisions' own rights. */
     private boolean isPermittedAt(StateWrite write, @Nullable StateWrite copy) {
-        return isPermitted(write, new TargetDecisions(target, copy, _ -> false))
-                || (strictMerger != null
-                        && isPermitted(write, new TargetDecisions(target, copy, strictMerger::isRevoked)));
+        return isPermitted(
+                write, new TargetDecisions(target, copy, strictMerger == null ? _ -> false : strictMerger::isRevoked));
     }
 
     private boolean isPermitted(StateWrite write, TargetDecisions decisions) {

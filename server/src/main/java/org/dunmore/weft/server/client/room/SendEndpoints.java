@@ -20,6 +20,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RedactionCancellations;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.UpgradeRecords;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -159,23 +160,10 @@ public final class SendEndpoints {
         if (target.isState() && UpgradeLinks.TOMBSTONE_TYPES.contains(target.getType())) {
             upgrades.requireRightInReplacement(room, userId);
         }
-        if (isUpgradeRecord(target)) {
+        if (UpgradeRecords.isRecord(target)) {
             throw MatrixException.createForbiddenError("events of the type " + target.getType()
                     + " have no text, and their erasure could change the room's state");
         }
-    }
-
-    /** Returns whether {@code event} is a receipt or a cancellation that has only the properties that servers write. */
-    private static boolean isUpgradeRecord(StoredEvent event) {
-        if (!event.isState()
-                || !(event.getType().equals(WriteIndex.RECEIPT_TYPE)
-                        || event.getType().equals(RedactionCancellations.EVENT_TYPE))) {
-            return false;
-        }
-        ObjectNode content = Contents.parseContent(event.getBody());
-        return content.has(CopyMark.PROPERTY)
-                && content.remove(List.of(CopyMark.PROPERTY, RedactionCancellations.CANCELED))
-                        .isEmpty();
     }
 
     private CompletableFuture<Response> sendState(Request request, Session session) {
@@ -222,7 +210,7 @@ public final class SendEndpoints {
                         requireImplementedJoinRule(content.object());
                     } else if (UpgradeLinks.TOMBSTONE_TYPES.contains(type)) {
                         upgrades.prepareTombstone(room, sender, content.object());
-                    } else if (type.equals(WithdrawalRights.EXCLUSION_TYPE)
+                    } else if (type.equals(UpgradeRecords.EXCLUSION_TYPE)
                             || type.equals(RedactionCancellations.EVENT_TYPE)) {
                         throw MatrixException.createForbiddenError("only servers write events of the type " + type);
                     } else if (isOwnJoin) {

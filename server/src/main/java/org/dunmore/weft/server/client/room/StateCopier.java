@@ -19,6 +19,7 @@ import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.RedactionCancellations;
 import org.dunmore.weft.core.view.Seals;
+import org.dunmore.weft.core.view.UpgradeRecords;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.levels.LevelDocument;
@@ -160,7 +161,7 @@ final class StateCopier {
                 .attestCopies(false, targetIndex.streamEvents(key).filter(targetIndex::isCopy));
         String senderId = restrictions.isEmpty() ? null : findLateSender(restrictions.getFirst());
         return new Copy(
-                WriteIndex.SEAL_RECEIPT_TYPE,
+                UpgradeRecords.SEAL_RECEIPT_TYPE,
                 key.stateKey(),
                 JsonFields.createObject().set(CopyMark.PROPERTY, mark.json()),
                 original.event().getId(),

@@ -28,6 +28,7 @@ import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomMoves;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
+import org.dunmore.weft.core.view.UpgradeRecords;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
@@ -43,12 +44,14 @@ final class UpgradeLinks {
     static final String SUBSTITUTE_TYPE = "org.dunmore.weft.tombstone";
 
     static final List<String> TOMBSTONE_TYPES = List.of(TOMBSTONE_TYPE, SUBSTITUTE_TYPE);
-    static final String REPLACEMENT_ROOM = "replacement_room";
+    static final String REPLACEMENT_ROOM = UpgradeRecords.REPLACEMENT_ROOM;
 
     /** The most rooms that are followed in a chain of upgrades, and the most tombstones that are read in one room. */
     static final int MAX_LINK_COUNT = 32;
 
     private static final int MAX_CACHED_SUBSTITUTES = 4096;
+
+    final LevelEventSearches levelSearches = new LevelEventSearches();
 
     private final RoomRegistry rooms;
     private final Function<Room, RoomView> views;
@@ -84,6 +87,7 @@ final class UpgradeLinks {
         rooms.addDeletionListener(room -> {
             predecessorIds.remove(room.getId());
             lineageCache = null;
+            levelSearches.clearSearches();
         });
     }
 
@@ -417,16 +421,18 @@ final class UpgradeLinks {
         return mayUpgrade(room.getCurrentState(), userId);
     }
 
-    /** If no member has the level for a tombstone, the administrators inherit the right. */
     static boolean mayUpgrade(RoomState state, String userId) {
+        return state.getMembership(userId) != Membership.BAN && hasUpgradeLevel(state, userId);
+    }
+
+    /** If no member has the level for a tombstone, the administrators inherit the right. */
+    static boolean hasUpgradeLevel(RoomState state, String userId) {
         PowerLevels levels = state.getPowerLevels();
-        return state.getMembership(userId) != Membership.BAN
-                && (hasTombstoneLevel(state, userId)
-                        || (levels.getUserLevel(userId)
-                                        >= Math.max(
-                                                RoomPlan.ADMINISTRATOR_LEVEL,
-                                                levels.getRequiredLevel(SUBSTITUTE_TYPE, true))
-                                && streamEntitledJoins(state).findAny().isEmpty()));
+        return hasTombstoneLevel(state, userId)
+                || (levels.getUserLevel(userId)
+                                >= Math.max(
+                                        RoomPlan.ADMINISTRATOR_LEVEL, levels.getRequiredLevel(SUBSTITUTE_TYPE, true))
+                        && streamEntitledJoins(state).findAny().isEmpty());
     }
 
     static boolean hasTombstoneLevel(RoomState state, String userId) {

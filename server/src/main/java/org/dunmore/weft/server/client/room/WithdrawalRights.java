@@ -1,6 +1,10 @@
 package org.dunmore.weft.server.client.room;
 
+import static org.dunmore.weft.core.view.UpgradeRecords.EXCLUSION_TYPE;
+
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
@@ -9,9 +13,9 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.UpgradeRecords;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
 import tools.jackson.databind.JsonNode;
@@ -23,11 +27,6 @@ import tools.jackson.databind.node.ObjectNode;
  * concurrent withdrawals on every server, also on one that lacks the replacement.
  */
 record WithdrawalRights(UpgradeLinks links, Room room, UpgradeLinks.Tombstone tombstone) {
-    /** Its state key is the upgrader's ID, so no other user can replace it. */
-    static final String EXCLUSION_TYPE = "org.dunmore.weft.tombstone_exclusion";
-
-    private static final String USERS = "users";
-
     /** Keeps an exclusion below the size limit of an event. */
     private static final int MAX_EXCLUDED_USERS = 200;
 
@@ -73,13 +72,14 @@ record WithdrawalRights(UpgradeLinks links, Room room, UpgradeLinks.Tombstone to
         if (mayUpgradeAt(exclusionFrontier, userId)) {
             return false;
         }
-        StateGraph graph = room.getStateGraph();
-        List<StateEvent> levelEvents = graph.listEventsOfKey(EventTypes.POWER_LEVELS, "").stream()
-                .filter(event -> !graph.includesEvent(exclusionFrontier, event) && graph.includesEvent(frontier, event))
-                .toList();
-        return levelEvents.stream().anyMatch(event -> excludedIds.contains(event.getSender()))
-                && levelEvents.stream()
-                        .noneMatch(event -> !excludedIds.contains(event.getSender())
+        LevelEventSearches searches = links.levelSearches;
+        return searches.includesMatch(room, frontier, exclusion, null, event -> excludedIds.contains(event.getSender()))
+                && !searches.includesMatch(
+                        room,
+                        frontier,
+                        exclusion,
+                        userId,
+                        event -> !excludedIds.contains(event.getSender())
                                 && mayUpgradeAt(exclusionFrontier, event.getSender())
                                 && !mayUpgradeAt(event.getFrontierBefore(), userId)
                                 && mayUpgradeAt(event.getFrontierAfter(), userId));
@@ -94,14 +94,14 @@ record WithdrawalRights(UpgradeLinks links, Room room, UpgradeLinks.Tombstone to
         return exclusion == null ? List.of() : readExcludedIds(exclusion);
     }
 
-    /** An excluded user can redact the event, so a redaction has no effect. */
+    /** An excluded user can redact the event on a server of 0.4.0, so a redaction has no effect. */
     private List<String> readExcludedIds(StateEvent exclusion) {
         ObjectNode content = Contents.parseContent(new StateWrite(room, exclusion).getBody());
         return tombstone
                         .successorId()
                         .toString()
                         .equals(content.path(UpgradeLinks.REPLACEMENT_ROOM).stringValue(""))
-                ? content.path(USERS)
+                ? content.path(UpgradeRecords.EXCLUDED_USERS)
                         .valueStream()
                         .filter(JsonNode::isString)
                         .map(JsonNode::stringValue)
@@ -117,24 +117,32 @@ record WithdrawalRights(UpgradeLinks links, Room room, UpgradeLinks.Tombstone to
                 || !RoomAccess.isJoined(room, upgraderId)) {
             return;
         }
-        PowerLevels levels = room.getCurrentState().getPowerLevels();
-        long upgradeLevel =
-                Math.min(RoomPlan.ADMINISTRATOR_LEVEL, levels.getRequiredLevel(UpgradeLinks.TOMBSTONE_TYPE, true));
-        List<String> userIds = levels.listUsersAbove(upgradeLevel - 1).stream()
-                .filter(userId -> !isExempt(userId) && lacksRight(lastRoom, userId))
-                .filter(userId -> UpgradeLinks.mayUpgrade(room, userId))
-                .sorted()
-                .limit(MAX_EXCLUDED_USERS)
-                .toList();
+        List<String> userIds = listUsersToExclude(lastRoom);
         if (!lastRoom.equals(room) && !userIds.equals(listExcludedIds())) {
             ObjectNode content = JsonFields.createObject()
                     .put(UpgradeLinks.REPLACEMENT_ROOM, tombstone.successorId().toString());
-            userIds.forEach(content.putArray(USERS)::add);
+            userIds.forEach(content.putArray(UpgradeRecords.EXCLUDED_USERS)::add);
             services.authorIfPermitted(room, upgraderId, EXCLUSION_TYPE, upgraderId, content);
         }
         if (showsCanceledEnd() && UpgradeLinks.hasTombstoneLevel(room.getCurrentState(), upgraderId)) {
             services.authorTombstone(room, upgraderId, tombstone.successorId());
         }
+    }
+
+    /** A listed user could unban others, so banned users are listed too, unless all are banned. */
+    private List<String> listUsersToExclude(Room lastRoom) {
+        RoomState state = room.getCurrentState();
+        PowerLevels levels = state.getPowerLevels();
+        long upgradeLevel =
+                Math.min(RoomPlan.ADMINISTRATOR_LEVEL, levels.getRequiredLevel(UpgradeLinks.TOMBSTONE_TYPE, true));
+        Predicate<String> isBanned = userId -> state.getMembership(userId) == Membership.BAN;
+        List<String> userIds = levels.listUsersAbove(upgradeLevel - 1).stream()
+                .filter(userId -> !isExempt(userId) && lacksRight(lastRoom, userId))
+                .filter(userId -> UpgradeLinks.hasUpgradeLevel(state, userId))
+                .sorted(Comparator.comparing(isBanned::test).thenComparing(Comparator.naturalOrder()))
+                .limit(MAX_EXCLUDED_USERS)
+                .toList();
+        return userIds.stream().allMatch(isBanned) ? List.of() : userIds;
     }
 
     private boolean showsCanceledEnd() {

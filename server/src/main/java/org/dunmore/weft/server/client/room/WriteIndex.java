@@ -20,6 +20,7 @@ import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RedactionCancellations;
 import org.dunmore.weft.core.view.RetentionPolicies;
+import org.dunmore.weft.core.view.UpgradeRecords;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +29,6 @@ import org.jspecify.annotations.Nullable;
  * it, and the names of the keys and entries that may need a copy.
  */
 final class WriteIndex {
-    /** The type of the event that takes the place of a seal's copy while the replacement has a seal of that key. */
-    static final String SEAL_RECEIPT_TYPE = "org.dunmore.weft.seal_receipt";
-
-    /** The type of the event that records when a replacement has judged the writes that it does not copy. */
-    static final String RECEIPT_TYPE = "org.dunmore.weft.change_receipt";
-
     private static final int MAX_TIP_COUNT = 16;
 
     /** Pins name events that the replacement lacks. */
@@ -43,10 +38,10 @@ final class WriteIndex {
             EventTypes.THIRD_PARTY_INVITE,
             EventTypes.REDACTION,
             "m.room.pinned_events",
-            SEAL_RECEIPT_TYPE,
-            RECEIPT_TYPE,
+            UpgradeRecords.SEAL_RECEIPT_TYPE,
+            UpgradeRecords.RECEIPT_TYPE,
             RedactionCancellations.EVENT_TYPE,
-            WithdrawalRights.EXCLUSION_TYPE,
+            UpgradeRecords.EXCLUSION_TYPE,
             UpgradeLinks.TOMBSTONE_TYPE,
             UpgradeLinks.SUBSTITUTE_TYPE);
 
@@ -86,12 +81,12 @@ final class WriteIndex {
         }
 
         Key createReceiptKey() {
-            return new Key(SEAL_RECEIPT_TYPE, stateKey);
+            return new Key(UpgradeRecords.SEAL_RECEIPT_TYPE, stateKey);
         }
 
         /** A receipt names its writes by their events, so keys with the same hash code can share one. */
         Key createChangeReceiptKey() {
-            return new Key(RECEIPT_TYPE, Integer.toHexString((type + "/" + stateKey).hashCode()));
+            return new Key(UpgradeRecords.RECEIPT_TYPE, Integer.toHexString((type + "/" + stateKey).hashCode()));
         }
     }
 
