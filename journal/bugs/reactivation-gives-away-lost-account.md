@@ -7,4 +7,4 @@
 - **Test.** The four tests of `ProvisionalAccountTest` whose names start with `reactivation`.
 - **Cost.** An unconfirmed account needs `weft user confirm` after its reactivation.
 - **A lock** is kept too: see [the later fix](reactivation-ends-lock.md).
-- **Open.** The device and master keys of an unconfirmed account are published, although it can read no message. Withholding them would leave the rightful holder without the room keys of the messages that precede the confirmation. `keyQueryOmitsTheMasterKeyOfAnUnconfirmedAccount` is expected to fail.
+- **Open.** The device and master keys of an unconfirmed account are published, although it can read no message. Withholding them would leave the rightful holder without the room keys of the messages that precede the confirmation. It would also come too late: a peer can fetch the keys at the heal, before anything has shown a former holder. `keyQueryOmitsTheMasterKeyOfAnUnconfirmedAccount` is expected to fail.

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
@@ -114,6 +115,11 @@ record UserData(
     @Override
     public boolean isInviteDeclined(String userId, Room room) {
         return memberships.isInviteDeclined(userId, room);
+    }
+
+    @Override
+    public boolean isInviteWithheld(String userId, RoomId roomId) {
+        return memberships.isInviteWithheld(userId, roomId);
     }
 
     @Override

@@ -24,12 +24,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** The operator adds an account on an empty disk, under the name of a lost account that has not returned. */
 class ProvisionalAccountTest {
     private static final String USER_ID = "@nurse:camp.test";
     private static final String DATA_PATH = "/user/" + USER_ID + "/account_data/";
     private static final String CATCHING_UP = "ORG.DUNMORE.WEFT_CATCHING_UP";
+    private static final String SLIDING_SYNC_PATH = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
+    private static final String ALL_ROOMS = "{'lists':{'all':{'ranges':[[0,9]],'timeline_limit':1}}}";
 
     private final ApiFixture lost = new ApiFixture("camp.test");
     private final ApiFixture remote = new ApiFixture("hq.test");
@@ -366,10 +369,7 @@ class ProvisionalAccountTest {
 
     @Test
     void inviteToARoomOfAnotherServerIsNotDeclined() {
-        String roomId = remote.registerUser("chief").createRoom("{}");
-        EventBody invite = new EventBody(
-                "@chief:hq.test", EventTypes.MEMBER, USER_ID, "{\"membership\":\"invite\"}".getBytes(UTF_8));
-        ApiFixture.runOnLoop(() -> server.gateway.addInvite(USER_ID, RoomId.parse(roomId), EventId.ZERO, invite));
+        String roomId = returnRemoteInvite();
 
         newcomer.post("/rooms/" + roomId + "/leave", "{}").assertError(503, CATCHING_UP);
 
@@ -399,14 +399,52 @@ class ProvisionalAccountTest {
         newcomer.joinRoom(secondRoomId).assertOk();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a sync lists an invite that its user cannot answer yet",
-            withExceptions = AssertionError.class)
-    void syncShowsNoInviteOfALostAccount() {
-        String roomId = returnInvite();
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void syncShowsNoInviteOfALostAccount(boolean isRemote, boolean endsWithConfirmation) {
+        String roomId = isRemote ? returnRemoteInvite() : returnInvite();
+        String localRoomId = addUser(server, "doctor").createRoom("{'invite':['" + USER_ID + "']}");
 
-        assertThat(newcomer.get("/sync").assertOk().toString()).doesNotContain(roomId);
+        JsonNode sync = newcomer.get("/sync").assertOk();
+        JsonNode slidingSync = newcomer.post(SLIDING_SYNC_PATH, ALL_ROOMS).assertOk();
+        assertThat(List.of(sync.toString(), slidingSync.toString()))
+                .allSatisfy(body -> assertThat(body).contains(localRoomId).doesNotContain(roomId));
+        assertThat(slidingSync.at("/lists/all/count").intValue()).isEqualTo(1);
+
+        if (endsWithConfirmation) {
+            ApiFixture.runOnLoop(() -> server.api.getAccounts().confirmHolder("nurse"));
+        } else {
+            server.gateway.returnRecords(server, new MemoryStore());
+        }
+
+        assertThat(newcomer.get("/sync?since=" + sync.get("next_batch").stringValue())
+                        .body()
+                        .at("/rooms/invite")
+                        .propertyNames())
+                .containsExactly(roomId);
+        assertThat(newcomer.post(
+                                SLIDING_SYNC_PATH + "?pos="
+                                        + slidingSync.get("pos").stringValue(),
+                                ALL_ROOMS)
+                        .body()
+                        .path("rooms")
+                        .propertyNames())
+                .containsExactly(roomId);
+    }
+
+    @Test
+    void syncDoesNotEndAnInviteThatItHasShown() {
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = false);
+        String roomId = returnInvite();
+        JsonNode sync = newcomer.get("/sync").assertOk();
+        assertThat(sync.toString()).contains(roomId);
+
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = true);
+
+        assertThat(newcomer.get("/sync?since=" + sync.get("next_batch").stringValue())
+                        .assertOk()
+                        .toString())
+                .doesNotContain(roomId);
     }
 
     private void restoreBackup(MemoryStore backup) {
@@ -475,6 +513,14 @@ class ProvisionalAccountTest {
         ApiFixture.runOnLoop(() -> server.api.getAccounts().suspendUser("nurse"));
         ApiFixture.submitToLoop(() -> server.api.getAccounts().reactivateUser("nurse", "new password"))
                 .join();
+    }
+
+    private String returnRemoteInvite() {
+        String roomId = remote.registerUser("chief").createRoom("{}");
+        EventBody invite = new EventBody(
+                "@chief:hq.test", EventTypes.MEMBER, USER_ID, "{\"membership\":\"invite\"}".getBytes(UTF_8));
+        ApiFixture.runOnLoop(() -> server.gateway.addInvite(USER_ID, RoomId.parse(roomId), EventId.ZERO, invite));
+        return roomId;
     }
 
     private String returnInvite() {

@@ -49,7 +49,11 @@ abstract class PushGatewayFixture {
     }
 
     void setPusher() {
-        bo.post(
+        setPusher(bo);
+    }
+
+    void setPusher(User user) {
+        user.post(
                         "/pushers/set",
                         "{'kind':'http','app_id':'app','pushkey':'key','app_display_name':'a','device_display_name':'d','lang':'en','data':{'url':'%s'}}"
                                 .formatted(server.pushGateways.getFirst() + NOTIFY_PATH))

@@ -109,6 +109,9 @@ record Notifications(ServerContext context, TimelineServices timeline, Function<
 
     private @Nullable PushEvent findEvent(
             String userId, RoomId roomId, EventId eventId, Function<ShownEvent, EventBody> bodyReader) {
+        if (timeline.userData().isInviteWithheld(userId, roomId)) {
+            return null;
+        }
         Room room = context.rooms().findRoom(roomId);
         int position = room == null ? -1 : room.findPosition(eventId);
         if (room == null || position < 0) {

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.render;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.http.Request;
@@ -55,4 +56,7 @@ public interface UserDataSource {
 
     /** Returns whether the user has declined the invite that the local state of {@code room} still has. */
     boolean isInviteDeclined(String userId, Room room);
+
+    /** Returns whether the user has an invite to {@code roomId} that may be for a lost account, and so must not be shown yet. */
+    boolean isInviteWithheld(String userId, RoomId roomId);
 }

@@ -85,6 +85,17 @@ public final class Memberships {
         return context.gateway().isInviteWithdrawn(userId, room.getId());
     }
 
+    /** Returns whether {@code userId} has an invite to {@code roomId} that may be for a lost account with that ID. */
+    public boolean isInviteWithheld(String userId, RoomId roomId) {
+        if (!accounts.getProvisionalAccounts().mayBeInviteOfFormerHolder(userId, roomId)) {
+            return false;
+        }
+        Room room = context.rooms().findRoom(roomId);
+        return (room != null && room.getCurrentState().getMembership(userId) == Membership.INVITE)
+                || context.gateway().getInvites(userId).stream()
+                        .anyMatch(invite -> invite.roomId().equals(roomId));
+    }
+
     /** Returns the membership that the clients of members get: a published decline counts as a leave. */
     Membership getShownMembership(Room room, String userId) {
         return Declines.isDeclined(context.store(), room.getCurrentState().get(EventTypes.MEMBER, userId))

@@ -88,6 +88,8 @@ final class RoomList {
             }
         });
         entries.addAll(remoteInvites.values());
+        entries.removeIf(
+                entry -> entry.membership == Membership.INVITE && userData.isInviteWithheld(user.userId, entry.roomId));
         entries.sort((first, second) -> Long.compare(second.changeNumber, first.changeNumber));
         return entries;
     }

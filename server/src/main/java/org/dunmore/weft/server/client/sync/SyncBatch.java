@@ -447,14 +447,14 @@ final class SyncBatch {
                 .filter(roomId -> !since.invites().containsKey(roomId) && reportsInvitesOf(roomId))
                 .forEach(this::closeRoom);
         for (Room room : user.invitedRooms) {
-            if (reportsInvitesOf(room.getId())
+            if (showsInviteTo(room.getId())
                     && !room.isMemberHidden(viewer.userId())
                     && !services.timeline().userData().isInviteDeclined(viewer.userId(), room)) {
                 response.invites.addLocalInvite(services.timeline().openReader(viewer, room));
             }
         }
         for (RoomGateway.RemoteInvite invite : registry.getRemoteInvites(user)) {
-            if (reportsInvitesOf(invite.roomId())) {
+            if (showsInviteTo(invite.roomId())) {
                 response.invites.addRemoteInvite(invite);
             }
         }
@@ -487,6 +487,16 @@ final class SyncBatch {
         } else if (reportsInvitesOf(roomId)) {
             closeRoom(roomId);
         }
+    }
+
+    /** An invite that the client already lists is not withheld, because its omission would be reported as a leave. */
+    private boolean showsInviteTo(RoomId roomId) {
+        if (!since.invites().containsKey(roomId)
+                && services.timeline().userData().isInviteWithheld(viewer.userId(), roomId)) {
+            user.scheduleWake();
+            return false;
+        }
+        return reportsInvitesOf(roomId);
     }
 
     /** Returns false for a room that is filtered out, or that is or will be in another section. */
