@@ -47,8 +47,16 @@ list_messages() {
   call_matrix $url "$token" GET "/rooms/$room/messages?dir=f&limit=1000" | jq -ec '.chunk[] | [.event_id, .content]'
 }
 
+serves_all_messages() {
+  list_messages | cmp -s - expected
+}
+
+is_room_awaiting_import() {
+  [[ $(call_matrix $url "$token" GET "/rooms/$room/messages?dir=f" 2>/dev/null) == *WEFT_CATCHING_UP* ]]
+}
+
 check_data() {
-  list_messages | cmp -s - expected || fail_test "the messages differ"
+  serves_all_messages || fail_test "the messages differ"
   ! call_matrix $url "$revoked_token" GET /account/whoami &>/dev/null || fail_test "a revoked token works"
   stop_jobs
   [[ -z $(find data/ -path '*.partial-*' -type f -size +1) ]] || fail_test "temporary files remain"
@@ -91,7 +99,7 @@ list_messages >expected
 stop_jobs
 cp -a disk/data saved
 
-# From about 900 KiB on, the disk fills after the rebuild, or not at all.
+# From about 900 KiB on, the disk fills after the rebuild, or not at all. The import of the events must never fill it.
 for free_kib in 0 300 600 950 1000 1200; do
   echo "A rebuild has $free_kib KiB of free space."
   prepare_rebuild
@@ -100,9 +108,13 @@ for free_kib in 0 300 600 950 1000 1200; do
   sync --file-system disk
   spawn_server
   wait_until is_listening_ended_or_full 2>/dev/null
-  if ((free_kib > 600)) && is_listening && list_messages 2>/dev/null | cmp -s - expected; then
-    echo "The server serves all messages."
+  if ((free_kib > 600)) && is_room_awaiting_import && ! grep -q 'No space left' server.log; then
+    echo "The import of the events waits for space."
+    grep -q 'MiB free; refusing messages' server.log || fail_test "server.log does not report the lack of space"
+    truncate -s 0 disk/filler
+    wait_until serves_all_messages 2>/dev/null
   else
+    ((free_kib < 1200)) || fail_test "the room does not wait for space, or the disk has filled"
     wait_until grep -q 'No space left' server.log
   fi
   stop_jobs

@@ -12,6 +12,7 @@ public final class OfflinePackImport implements PackSource {
     private final String serverName;
     private final byte[] bytes;
     private @Nullable PackImport currentImport;
+    private boolean isResolved;
     private boolean done;
     private int newCount;
     private @Nullable String failure;
@@ -26,6 +27,11 @@ public final class OfflinePackImport implements PackSource {
 
     /** Returns whether work remains. The caller must continue until none does, because the room's sends may be waiting. */
     public boolean runSlice() {
+        return runSlice(true);
+    }
+
+    /** Without {@code mayStore}, it only finds out whether the room holds the events that the pack cites. */
+    public boolean runSlice(boolean mayStore) {
         if (done) {
             return false;
         }
@@ -35,13 +41,18 @@ public final class OfflinePackImport implements PackSource {
             return true;
         }
         try {
-            advanceImport();
+            advanceImport(mayStore);
         } catch (MalformedDataException e) {
             importer.endAuthorization(this);
             failure = e.getMessage();
             done = true;
         }
         return !done;
+    }
+
+    /** Returns whether the room holds the events that the pack cites. */
+    public boolean isResolved() {
+        return isResolved;
     }
 
     public int getNewCount() {
@@ -69,7 +80,7 @@ public final class OfflinePackImport implements PackSource {
         return BLOCKING_SLICE_COST;
     }
 
-    private void advanceImport() {
+    private void advanceImport(boolean mayStore) {
         if (replica.getRoom().isDeleted()) {
             throw new MalformedDataException("this server deleted its copy of the room during the import");
         }
@@ -82,7 +93,9 @@ public final class OfflinePackImport implements PackSource {
         if (resolution == PackImport.Resolution.MISSING_PARENTS) {
             throw new MalformedDataException("its events cite events that this server lacks");
         }
-        if (resolution == PackImport.Resolution.COMPLETE
+        isResolved = resolution == PackImport.Resolution.COMPLETE;
+        if (isResolved
+                && mayStore
                 && packImport.hashSlice(RoomImporter.HASHING_SLICE_COST)
                 && importer.authorizeSlice(this, packImport)) {
             importer.endAuthorization(this);

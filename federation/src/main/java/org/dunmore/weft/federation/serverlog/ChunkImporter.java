@@ -67,7 +67,12 @@ final class ChunkImporter {
         return passDue || currentChunk != null;
     }
 
-    void runSlice() {
+    /** Returns whether the next slice needs disk space. A chunk that cannot be imported yet must not stop the pass. */
+    boolean needsStorage() {
+        return currentImport != null && currentImport.isResolved();
+    }
+
+    void runSlice(boolean hasStorage) {
         if (currentImport == null) {
             if (currentChunk == null) {
                 passDue = false;
@@ -80,7 +85,7 @@ final class ChunkImporter {
             } else {
                 retriedRoomIds.clear();
             }
-        } else if (!currentImport.runSlice()) {
+        } else if (!currentImport.runSlice(hasStorage)) {
             RoomChunk chunk = requireNonNull(currentChunk);
             String failure = currentImport.getFailure();
             currentImport = null;

@@ -270,11 +270,11 @@ final class RoomArchive {
             unimportedRoomIds = null;
         }
         for (int step = 0; step < STEPS_PER_TASK && hasWork(); step++) {
-            if (!storageAvailable.getAsBoolean() && !importer.hasWork()) {
+            if (!storageAvailable.getAsBoolean() && (importer.needsStorage() || !importer.hasWork())) {
                 alarm.wakeAfter(STORAGE_POLL_MILLIS);
                 return;
             } else if (importer.hasWork()) {
-                importer.runSlice();
+                importer.runSlice(storageAvailable.getAsBoolean());
             } else if (!gapRoomIds.isEmpty()) {
                 runStep(gapRoomIds, stalledGapRoomIds, getRoom(gapRoomIds.getFirst()), this::fillGap);
             } else {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The events that no other server holds are in the server log. */
 class SoleRoomCopyTest {
@@ -230,7 +229,6 @@ class SoleRoomCopyTest {
     }
 
     @Test
-    @ExpectedToFail("a pause would withhold the rooms of a rebuild on a full disk")
     void fullDiskPausesTheImportOfReturnedChunks() {
         Fixture fixture = Fixture.createFixture(simulation, 1);
         RoomId otherRoomId = simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
@@ -255,6 +253,35 @@ class SoleRoomCopyTest {
         assertThat(owner.getLog().isRoomReady(otherRoomId)).isTrue();
         server.getProcess().setStorageAvailable(true);
         fixture.awaitEvent(0, lastId);
+    }
+
+    @Test
+    void tailThatLacksItsParentsDelaysNoRoomAfterARestartOnAFullDisk() {
+        Fixture fixture = createReplicatedFixture();
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        fixture.awaitEvent(0, fixture.sendMessage(1));
+        fixture.awaitEvent(1, fixture.sendMessage(0));
+        simulation.runFor(30_000);
+        fixture.getServer(1).kill();
+        EventId tailId = fixture.sendMessage(0);
+        simulation.runFor(30_000);
+        fixture.restartServer(0, _ -> server.restoreBackup(backup));
+        simulation.runFor(120_000);
+        // With these the room reaches the tail's start position, so each pass opens its pack.
+        fixture.sendMessages(0, 10);
+        simulation.runFor(30_000);
+
+        server.kill();
+        server.start();
+        server.getProcess().setStorageAvailable(false);
+        simulation.runFor(120_000);
+
+        assertThat(fixture.hasEvent(0, tailId)).isFalse();
+        assertThat(owner.getLog().areRoomsReady()).isTrue();
+        server.getProcess().setStorageAvailable(true);
+        fixture.getServer(1).start();
+        fixture.awaitEvent(0, tailId);
     }
 
     @Test
