@@ -6,4 +6,4 @@
 - **Fix.** The rest of each begun copy counts as used.
 - **Test.** `PartialUploadCopyTest`, and `DeadDiskTest.uploadsOfOneUserLeaveSpaceForAnotherUserAndForSingleServerRooms`, which failed in most runs before, and in none of 16 since. The script returns five files.
 - **Cost.** None. A restart forgets the reservations until each copy continues.
-- **A regression,** found by the tester of this fix: a copy that could not continue kept its reservation, and blocked later files. It now releases it. Only its script shows that.
+- **A regression,** found by the tester of this fix: a copy that could not continue kept its reservation, and blocked later files. It now releases it (`DeadDiskTest.stalledCopyReleasesItsReservation`).

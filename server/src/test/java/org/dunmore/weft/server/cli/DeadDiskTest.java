@@ -13,8 +13,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.serverlog.RecoveryKey;
+import org.dunmore.weft.server.Server;
+import org.dunmore.weft.server.SystemTime;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
@@ -253,6 +258,57 @@ class DeadDiskTest extends FederationFixture {
         awaitUnarchivedUploads(1);
         awaitReplication();
         assertThat(getHostedBytes()).isBetween(100_000L, 150_000L);
+    }
+
+    /** A copy and its mirror must leave as much space as the copy takes. */
+    @Test
+    void uploadBeyondTheSpareDiskSpaceIsReportedAndDelaysNoOther() throws Exception {
+        addReplica();
+        AtomicLong spareBytes = new AtomicLong(5_900_000);
+        try (var _ = restartWithSpareBytes(_ -> spareBytes.get())) {
+            sendFile(MediaTest.createContent(2_000_000));
+            sendFile(MediaTest.createContent(100_000));
+
+            waitUntil(() -> getHostedBytes() > 100_000);
+            awaitUnarchivedUploads(1);
+            // Several passes over the backlog.
+            Thread.sleep(3000);
+            awaitReplication();
+            assertThat(getHostedBytes()).isBetween(100_000L, 150_000L);
+
+            spareBytes.set(9_000_000);
+            awaitUnarchivedUploads(0);
+        }
+    }
+
+    /** The disk loses most of its space once the first copy has begun. */
+    @Test
+    void stalledCopyReleasesItsReservation() throws Exception {
+        addReplica();
+        try (var _ = restartWithSpareBytes(copiedBytes -> copiedBytes == 0 ? 1L << 30 : 3_500_000)) {
+            sendFile(MediaTest.createContent(4_000_000));
+            waitUntil(() -> getHostedBytes() > 100_000);
+
+            sendFile(MediaTest.createContent(100_000));
+
+            awaitUnarchivedUploads(1);
+            assertThat(getHostedBytes()).isLessThan(1_000_000);
+        }
+    }
+
+    /** {@code spareBytes} maps the bytes of north's copies to its free space above the reserve. */
+    private Server restartWithSpareBytes(LongUnaryOperator spareBytes) {
+        federation.stopServer("north");
+        Server server = Server.start(ServerConfig.load(federation.getConfigFile("north")), new SystemTime(), (node, _) -> {
+            LogIndex index = node.getReplicatedStore().getIndex();
+            // The start sets the real supplier after this decorator.
+            node.getRooms().addAppendListener(_ -> node.getServerLog()
+                    .getUploadBudget()
+                    .setSpareBytes(() -> spareBytes.applyAsLong(index.getUploadBytes())));
+            return node;
+        });
+        TrainingRun.sendMessages(alice, roomId, 1);
+        return server;
     }
 
     /** The replica leaves 8 MiB for the copies, of which files outside single-server rooms get half. */
