@@ -22,6 +22,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -257,12 +258,17 @@ public final class Database implements AutoCloseable {
 
     /** Moves the write-ahead log into tables, which the next opening would need the space for. A mirror yields that space. */
     public void flushWriteAheadLog() {
+        flushWriteAheadLog(this::getFreeBytes);
+    }
+
+    void flushWriteAheadLog(LongSupplier freeBytes) {
         try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-            if (getFreeBytes() < MIRROR_RESUME_BYTES + measureFileBytes()) {
+            if (freeBytes.getAsLong() < MIRROR_RESUME_BYTES + measureFileBytes()) {
                 mirror.setReduced(true);
             }
             rocks.flush(flush);
             deleteObsoleteFiles(0);
+            mirror.writeMissingParity(freeBytes);
         } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot write to " + directory, e);
         }

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -231,6 +232,18 @@ final class Mirror implements AutoCloseable {
         return name.isPresent();
     }
 
+    /** Writes the parity of a reduced mirror's backlog, where that leaves the reserve, or half of it on a disk that is already full. */
+    void writeMissingParity(LongSupplier freeBytes) {
+        for (String name : reduced ? List.copyOf(backlogNames) : List.<String>of()) {
+            long remainingBytes = freeBytes.getAsLong();
+            long minFreeBytes = GroupCommitter.RESERVE_BYTES / (remainingBytes < GroupCommitter.RESERVE_BYTES ? 2 : 1);
+            if (remainingBytes - ParityFile.estimateBytes(parityFiles.countUncoveredBytes(name)) >= minFreeBytes) {
+                copyFile(name);
+                backlogNames.remove(name);
+            }
+        }
+    }
+
     /** Parity that replaces a copy frees space, so it is omitted only if it alone would make the server refuse messages. */
     private boolean hasSpaceForParity(String name, long freeBytes) {
         long spareBytes = freeBytes - GroupCommitter.RESERVE_BYTES;
@@ -343,7 +356,7 @@ final class Mirror implements AutoCloseable {
             deleteCopies(Mirror::isBulkFile);
             collectBacklog();
             LOG.warn(
-                    "{} is short of space, so its tables have no second copy, only parity, until space is freed",
+                    "{} is short of space, so its tables have no second copy, only parity where that fits, until space is freed",
                     directory);
         } else {
             collectBacklog();

@@ -299,14 +299,16 @@ class DeadDiskTest extends FederationFixture {
     /** {@code spareBytes} maps the bytes of north's copies to its free space above the reserve. */
     private Server restartWithSpareBytes(LongUnaryOperator spareBytes) {
         federation.stopServer("north");
-        Server server = Server.start(ServerConfig.load(federation.getConfigFile("north")), new SystemTime(), (node, _) -> {
-            LogIndex index = node.getReplicatedStore().getIndex();
-            // The start sets the real supplier after this decorator.
-            node.getRooms().addAppendListener(_ -> node.getServerLog()
-                    .getUploadBudget()
-                    .setSpareBytes(() -> spareBytes.applyAsLong(index.getUploadBytes())));
-            return node;
-        });
+        Server server =
+                Server.start(ServerConfig.load(federation.getConfigFile("north")), new SystemTime(), (node, _) -> {
+                    LogIndex index = node.getReplicatedStore().getIndex();
+                    // The start sets the real supplier after this decorator.
+                    node.getRooms()
+                            .addAppendListener(_ -> node.getServerLog()
+                                    .getUploadBudget()
+                                    .setSpareBytes(() -> spareBytes.applyAsLong(index.getUploadBytes())));
+                    return node;
+                });
         TrainingRun.sendMessages(alice, roomId, 1);
         return server;
     }

@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A start on a full disk leaves each table with a copy or with parity. */
 class FullDiskRestartTest {
@@ -34,25 +35,39 @@ class FullDiskRestartTest {
         assertRestartLeavesTablesRepairable();
     }
 
-    /** The reduction is that of {@link Database#flushWriteAheadLog}, whose free space a test cannot set. */
-    @Test
-    @ExpectedToFail(
-            value = "only the process that has deleted a copy writes its parity on a nearly full disk",
-            withExceptions = AssertionError.class)
-    void tablesHaveParityAfterARestoreHasReducedTheMirror() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {40, 68})
+    void tablesHaveParityAfterARestoreHasReducedTheMirror(int freeMib) throws IOException {
+        restoreTables(freeMib);
+
+        try (Database database = new Database(directory)) {
+            database.getScrubber().maintainMirror(() -> (long) freeMib << 20);
+        }
+
+        assertTablesRepairable();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {32, 64})
+    void parityOfARestoreLeavesTheReserveOrItsHalf(int freeMib) throws IOException {
+        List<String> restoredNames = restoreTables(freeMib);
+
+        assertThat(listTableNames()).containsAll(restoredNames);
+        assertThat(new Mirror(directory, _ -> {}).listRepairableNames()).doesNotContainAnyElementsOf(restoredNames);
+    }
+
+    /** Returns the names of the backup's tables. A backup has no mirror. */
+    private List<String> restoreTables(int freeMib) throws IOException {
         try (Database database = new Database(directory)) {
             new RandomRows(new Random(1)).fillDatabase(database);
             database.flushWriteAheadLog();
         }
-        try (Mirror mirror = new Mirror(directory, _ -> {})) {
-            mirror.setReduced(true);
-        }
-
+        DataDirectories.deleteDirectory(directory.resolve(Mirror.DIRECTORY_NAME));
+        List<String> names = listTableNames();
         try (Database database = new Database(directory)) {
-            database.getScrubber().maintainMirror(() -> GroupCommitter.RESERVE_BYTES + (4 << 20));
+            database.flushWriteAheadLog(() -> (long) freeMib << 20);
         }
-
-        assertTablesRepairable();
+        return names;
     }
 
     private void assertRestartLeavesTablesRepairable() throws IOException {
@@ -64,10 +79,13 @@ class FullDiskRestartTest {
     }
 
     private void assertTablesRepairable() throws IOException {
-        List<String> tableNames = DataFile.TABLE.listFiles(directory).stream()
+        assertThat(new Mirror(directory, _ -> {}).listRepairableNames()).containsAll(listTableNames());
+    }
+
+    private List<String> listTableNames() throws IOException {
+        return DataFile.TABLE.listFiles(directory).stream()
                 .map(path -> path.getFileName().toString())
                 .toList();
-        assertThat(new Mirror(directory, _ -> {}).listRepairableNames()).containsAll(tableNames);
     }
 
     private static void reduceMirror(Database database) throws IOException {
