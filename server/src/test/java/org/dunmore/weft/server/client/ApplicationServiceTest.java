@@ -512,6 +512,24 @@ class ApplicationServiceTest {
         assertThat(takeTextsUntil(amal, "last")).contains("other side");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ban", "kick"})
+    void serviceGetsNoEventOfASplitThatArrivesAfterTheRemovalOfItsUser(String action) throws InterruptedException {
+        joinRemoteUser();
+        cy.sendText(roomId, "before the removal").assertOk();
+        takeTextsUntil(amal, "split");
+        server.pullFrom(remoteServer, roomId);
+        amal.post("/rooms/" + roomId + "/" + action, "{'user_id':'" + PHONE_ID + "'}")
+                .assertOk();
+        cy.sendText(roomId, "after the removal").assertOk();
+        server.pullFrom(remoteServer, roomId);
+        registerUser("sms_2").assertOk();
+        bridge.post("/join/" + roomId + "?user_id=@sms_2:a.test", "{}").assertOk();
+
+        assertThat(takeTextsUntil(amal, "last"))
+                .containsExactly("before the removal", "m.room.member", "m.room.member", "last");
+    }
+
     @Test
     void backlogOutlastsARestartAfterAMergeHasCanceledTheJoin() throws InterruptedException {
         String otherId = cy.createRoom("{'preset':'public_chat'}");

@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.client.appservice;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIntPair;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,6 +60,9 @@ final class EventSelector {
 
         /** The number of the room's state events that have been read. */
         int eventCount;
+
+        /** The positions of these users' member events, in ascending order. */
+        final IntList eventPositions = new IntArrayList(0);
 
         int lastEventPosition;
 
@@ -123,13 +128,18 @@ final class EventSelector {
         if (members.userIds.isEmpty() && aliasTest == null) {
             return null;
         }
-        IntPredicate isReadable = createReaderTest(views.apply(room), members);
-        Map<Integer, Boolean> resultsByFrontier = new HashMap<>();
-        Function<Integer, Boolean> hasJoinedUser = frontier -> hasJoinedUser(room, frontier, members.userIds);
+        RoomView view = views.apply(room);
+        IntPredicate isReadable = createReaderTest(view, members);
+        // The result depends only on the state before the event, and on the member events that arrived before it.
+        Map<IntIntPair, Boolean> joinResults = new HashMap<>();
         return (event, body) -> (aliasTest != null && aliasTest.test(event))
                 || ownsUser(body.sender())
                 || (body.type().equals(EventTypes.MEMBER) && ownsUser(Objects.requireNonNullElse(body.stateKey(), "")))
-                || resultsByFrontier.computeIfAbsent(event.getFrontierBefore(), hasJoinedUser)
+                || joinResults.computeIfAbsent(
+                        IntIntPair.of(
+                                event.getFrontierBefore(),
+                                Collections.binarySearch(members.eventPositions, event.getPosition())),
+                        _ -> hasJoinedUser(view, event, members.userIds))
                 || isReadable.test(event.getPosition());
     }
 
@@ -245,16 +255,30 @@ final class EventSelector {
     }
 
     /** Covers the memberships that have ended while the service was down. */
-    private static boolean hasJoinedUser(Room room, int frontier, SequencedSet<String> userIds) {
+    private static boolean hasJoinedUser(RoomView view, StoredEvent event, SequencedSet<String> userIds) {
         for (String userId : userIds) {
-            StateEvent member = room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId);
-            if (member != null && member.getMembership() == Membership.JOIN) {
+            StateEvent member =
+                    view.getRoom().getStateGraph().getStateEvent(event.getFrontierBefore(), EventTypes.MEMBER, userId);
+            if (member != null
+                    && member.getMembership() == Membership.JOIN
+                    && !followsConcurrentRemoval(view, event, userId)) {
                 // The next frontier most likely has the same user.
                 userIds.addFirst(userId);
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether the user's last member event to arrive before {@code event} is no join, and was unknown to its sender. */
+    private static boolean followsConcurrentRemoval(RoomView view, StoredEvent event, String userId) {
+        Room room = view.getRoom();
+        return room.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).reversed().stream()
+                .filter(member -> member.getPosition() < event.getPosition())
+                .findFirst()
+                .filter(member -> member.getMembership() != Membership.JOIN
+                        && !view.isInPast(room.getEvent(member.getPosition()), event.getPosition()))
+                .isPresent();
     }
 
     private Members updateMembers(Room room) {
@@ -264,6 +288,7 @@ final class EventSelector {
             StateEvent event = graph.getEvent(members.eventCount++);
             if (event.getType().equals(EventTypes.MEMBER) && ownsUser(event.getStateKey())) {
                 members.userIds.add(event.getStateKey());
+                members.eventPositions.add(event.getPosition());
                 members.lastEventPosition = event.getPosition();
                 IntList bounds = members.joinBoundsByUser.getOrDefault(event.getStateKey(), new IntArrayList(2));
                 if ((event.getMembership() == Membership.JOIN) == (bounds.size() % 2 == 0)) {
