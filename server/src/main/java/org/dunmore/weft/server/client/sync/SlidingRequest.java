@@ -109,12 +109,15 @@ record SlidingRequest(
                                 RoomListFilter.fromJson(list.getObjectOrEmpty("filters")),
                                 parser.parseConfig(list, name, true))));
         Map<RoomId, RoomConfig> subscriptions = new LinkedHashMap<>();
-        visitEntries(
-                body,
-                "room_subscriptions",
-                MAX_SUBSCRIPTIONS,
-                (name, config) -> parseRoomIds(List.of(name))
-                        .forEach(roomId -> subscriptions.put(roomId, parser.parseConfig(config, name, false))));
+        // After an expiry, a client repeats at once what it has named over time, so an excess is no error.
+        JsonFields configs = body.getObjectOrEmpty("room_subscriptions");
+        configs.object().propertyNames().stream()
+                .skip(Math.max(0, configs.object().size() - MAX_SUBSCRIPTIONS))
+                .forEach(name -> {
+                    JsonFields config = configs.getObject(name);
+                    parseRoomIds(List.of(name))
+                            .forEach(roomId -> subscriptions.put(roomId, parser.parseConfig(config, name, false)));
+                });
         JsonFields toDevice = extensions.getObjectOrEmpty("to_device");
         SlidingRequest request = new SlidingRequest(
                 Objects.requireNonNullElse(body.findString("conn_id", MAX_ID_BYTES), ""),

@@ -83,6 +83,21 @@ class SlidingSyncTest extends TwoServerRoom {
         assertThat(client.syncOnce().get("rooms")).isEmpty();
     }
 
+    /** A client repeats all its subscriptions in one request after its connection has expired. */
+    @Test
+    void requestWithTooManySubscriptionsKeepsTheLastOnes() {
+        List<RoomId> roomIds = Stream.generate(alice::createRoom)
+                .limit(SlidingRequest.MAX_SUBSCRIPTIONS + 2)
+                .toList();
+        client.body = roomIds.stream()
+                .map(id -> "'" + id + "':{}")
+                .collect(Collectors.joining(",", "{'room_subscriptions':{", "}}"));
+
+        assertThat(client.syncOnce().get("rooms").propertyNames())
+                .containsExactlyInAnyOrderElementsOf(
+                        roomIds.stream().skip(2).map(RoomId::toString).toList());
+    }
+
     @Test
     void subscriptionRevealsNoRoomThatTheUserNeverJoined() {
         RoomId other = creator.createRoom();
