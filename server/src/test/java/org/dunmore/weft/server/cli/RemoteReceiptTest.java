@@ -221,6 +221,19 @@ class RemoteReceiptTest extends FederationFixture {
         waitUntil(() -> countReaders(secondId) == 0);
     }
 
+    @Test
+    void countEndsWhenTheRoomIsSmallEnoughForNames() throws Exception {
+        List<JsonClient> readers = joinLargeGroup().subList(0, 5);
+        String eventId = sendMessage(carol, Map.of("body", "order"));
+        awaitEqualRooms();
+        readers.forEach(reader -> sendReceipt(reader, eventId));
+        waitUntil(() -> countReaders(eventId) == readers.size());
+
+        readers.forEach(reader -> reader.post("/rooms/" + roomId + "/leave", Map.of()));
+
+        waitUntil(() -> countReaders(eventId) == 0);
+    }
+
     private List<JsonClient> joinLargeGroup() {
         List<JsonClient> readers = IntStream.range(0, ReceiptGate.MAX_NAMED_READERS)
                 .mapToObj(index -> federation.registerUser("south", "reader" + index))

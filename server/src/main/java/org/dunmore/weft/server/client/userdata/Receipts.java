@@ -25,6 +25,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.receipt.ReceiptGate;
 import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
@@ -182,7 +183,12 @@ public final class Receipts {
     }
 
     public MessageReaders loadReaders(Room room) {
-        return new MessageReaders(views.apply(room), this, importer.loadCounts(room), gaps.loadGaps(room));
+        // No server updates its count once a room is small enough for names.
+        return new MessageReaders(
+                views.apply(room),
+                this,
+                ReceiptGate.namesReaders(room) ? Map.of() : importer.loadCounts(room),
+                gaps.loadGaps(room));
     }
 
     /** Returns the joined users who have a receipt of any type. */
