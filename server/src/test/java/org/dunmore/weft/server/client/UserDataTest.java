@@ -220,6 +220,26 @@ class UserDataTest {
         bo.get(messagesPath).assertOk();
     }
 
+    /** An upgrade writes empty tags, and no request deletes them or a read marker. */
+    @Test
+    void readMarkersAndEmptyTagsTakeNoEntryOfAUser() {
+        String eventId = bo.sendText(roomId, "order").getString("event_id");
+        String markers = "{'m.fully_read':'" + eventId + "','m.read':'" + eventId + "'}";
+        amal.put(userPath + roomPath + "/account_data/m.tag", "{'tags':{}}").assertOk();
+        for (int index = 0; index < 4096; index++) {
+            amal.put(userPath + "/account_data/type" + index, "{}").assertOk();
+        }
+
+        amal.post(roomPath + "/read_markers", markers).assertOk();
+
+        assertThat(amal.get(userPath + roomPath + "/account_data/m.fully_read").getString("event_id"))
+                .isEqualTo(eventId);
+        amal.put(userPath + "/account_data/extra", "{}").assertError(413, "M_TOO_LARGE");
+        server.restartServer();
+        amal.put(userPath + roomPath + "/tags/m.favourite", "{}").assertError(413, "M_TOO_LARGE");
+        amal.put(userPath + "/account_data/type0", "{'dark':true}").assertOk();
+    }
+
     @Test
     void accountDataOfAUserIsLimitedInTotalSize() {
         String largeContent = "{'text':'" + "x".repeat(32_000) + "'}";

@@ -63,8 +63,17 @@ public final class AccountData {
 
     private final Map<String, PushRules> pushRulesByUser = new LruMap<>(MAX_CACHED_RULE_SETS);
 
-    /** The greatest stream position and the total size of a user's entries. */
-    private record Usage(long latestPosition, int byteCount) {}
+    /** The greatest stream position of a user's entries, and what they take of the limits. */
+    private record Usage(long latestPosition, int entryCount, int byteCount) {
+        /** The server writes a read marker and empty tags for each room, and no request deletes them. */
+        static Usage measureEntry(@Nullable ObjectNode entry) {
+            if (entry == null || entry.get("type").stringValue().equals(FULLY_READ_TYPE)) {
+                return new Usage(0, 0, 0);
+            }
+            boolean isEmptyTags = entry.get("type").stringValue().equals(TAG_TYPE) && !hasTags(entry);
+            return new Usage(0, isEmptyTags ? 0 : 1, renderEvent(entry).length);
+        }
+    }
 
     /** {@code stream} stamps each change, and {@code changeListener} then receives the user ID and the room, if any. */
     public AccountData(ServerContext context, Counter stream, BiConsumer<String, @Nullable RoomId> changeListener) {
@@ -244,13 +253,17 @@ public final class AccountData {
     void storeEntry(String userId, String scope, String type, ObjectNode content, String... editedNames) {
         JsonFields.requireSize("the account data", JsonFields.serializeValue(content), getMaxContentBytes(type));
         ObjectNode replaced = entries.findLocal(userId, scope, type);
-        if (replaced == null) {
-            entries.requireCountBelow(MAX_ENTRIES_PER_USER, "account data events for a user", userId);
-        }
         ObjectNode entry = JsonFields.createObject().put("type", type).set("content", content);
-        int addedBytes = renderEvent(entry).length - (replaced == null ? 0 : renderEvent(replaced).length);
-        int byteCount = getUsage(userId).byteCount + addedBytes;
-        if (addedBytes > 0 && byteCount > MAX_BYTES_PER_USER) {
+        Usage usage = getUsage(userId);
+        Usage added = Usage.measureEntry(entry);
+        Usage removed = Usage.measureEntry(replaced);
+        int entryCount = usage.entryCount + added.entryCount - removed.entryCount;
+        int byteCount = usage.byteCount + added.byteCount - removed.byteCount;
+        if (entryCount > usage.entryCount && entryCount > MAX_ENTRIES_PER_USER) {
+            throw MatrixException.createTooLargeError(
+                    "the limit of " + MAX_ENTRIES_PER_USER + " account data events for a user is reached");
+        }
+        if (byteCount > usage.byteCount && byteCount > MAX_BYTES_PER_USER) {
             throw MatrixException.createTooLargeError(
                     "the user's account data would have " + byteCount + " bytes; the limit is " + MAX_BYTES_PER_USER);
         }
@@ -267,7 +280,7 @@ public final class AccountData {
         } else {
             entries.put(entry, userId, scope, type);
         }
-        usagesByUser.put(userId, new Usage(position, byteCount));
+        usagesByUser.put(userId, new Usage(position, entryCount, byteCount));
         publishChange(userId, scope, type, position);
     }
 
@@ -345,12 +358,17 @@ public final class AccountData {
                                 .mapToLong(AccountData::getPosition)
                                 .max()
                                 .orElse(0),
+                        0,
                         0)
             };
             entries.forEachLocal(
-                    entry -> usage[0] = new Usage(
-                            Math.max(usage[0].latestPosition, getPosition(entry)),
-                            usage[0].byteCount + renderEvent(entry).length),
+                    entry -> {
+                        Usage added = Usage.measureEntry(entry);
+                        usage[0] = new Usage(
+                                Math.max(usage[0].latestPosition, getPosition(entry)),
+                                usage[0].entryCount + added.entryCount,
+                                usage[0].byteCount + added.byteCount);
+                    },
                     userId);
             return usage[0];
         });
