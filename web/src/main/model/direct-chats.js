@@ -27,36 +27,56 @@ export class DirectChats {
    * @param {Room} room
    */
   listRooms(room) {
-    const partnerId = findPartner(room);
-    // A room that the partner has not joined stays apart, because its messages have not reached them.
-    if (!partnerId || room.joinedCount < 2) return [room];
-    const rooms = this.#listRoomsWith(partnerId, room.isEncrypted()).filter(({ joinedCount }) => joinedCount === 2);
-    return new Set(rooms.map(findCreator)).size === 2 ? rooms.sort((a, b) => (a.id < b.id ? -1 : 1)) : [room];
+    return this.createRoomLister()(room);
+  }
+
+  /** Returns a `listRooms` for many calls, which is valid until a room changes. */
+  createRoomLister() {
+    const listRoomsWith = this.#createPartnerIndex();
+    return (/** @type {Room} */ room) => {
+      const partnerId = findPartner(room);
+      // A room that the partner has not joined stays apart, because its messages have not reached them.
+      if (!partnerId || room.joinedCount < 2) return [room];
+      const rooms = listRoomsWith(partnerId, room.isEncrypted()).filter(({ joinedCount }) => joinedCount === 2);
+      return new Set(rooms.map(findCreator)).size === 2 ? rooms.sort((a, b) => (a.id < b.id ? -1 : 1)) : [room];
+    };
   }
 
   /** Accepts each invite to a chat of two from a user with whom this user has started one. */
   acceptCrossedInvites() {
+    const listRoomsWith = this.#createPartnerIndex();
     for (const room of this.#rooms.values()) {
       const inviterId = findDirectInviter(room);
       if (!inviterId || room.getExplicitName() || this.#acceptedInvites.has(room)) continue;
       if (!wasCreatedForTwo(room, inviterId)) continue;
-      if (!this.#listRoomsWith(inviterId, room.isEncrypted()).some((other) => findCreator(other) === ownUserId))
-        continue;
+      if (!listRoomsWith(inviterId, room.isEncrypted()).some((other) => findCreator(other) === ownUserId)) continue;
       this.#acceptedInvites.add(room);
       void this.#joins.acceptInvite(room);
     }
   }
 
-  /**
-   * An encrypted chat and an unencrypted one are separate conversations.
-   * @param {string} userId
-   * @param {boolean} isEncrypted
-   */
-  #listRoomsWith(userId, isEncrypted) {
-    return [...this.#rooms.values()].filter(
-      (room) => findPartner(room) === userId && room.isEncrypted() === isEncrypted,
-    );
+  /** Returns a search for the rooms with a user. An encrypted chat and an unencrypted one are separate conversations. */
+  #createPartnerIndex() {
+    /** @type {Map<string | undefined, Room[]> | undefined} */
+    let roomsByPartner;
+    return (/** @type {string} */ userId, /** @type {boolean} */ isEncrypted) => {
+      roomsByPartner ??= groupByPartner(this.#rooms.values());
+      return (roomsByPartner.get(userId) ?? []).filter((room) => room.isEncrypted() === isEncrypted);
+    };
   }
+}
+
+/** @param {Iterable<Room>} rooms */
+function groupByPartner(rooms) {
+  /** @type {Map<string | undefined, Room[]>} */
+  const roomsByPartner = new Map();
+  for (const room of rooms) {
+    const partnerId = findPartner(room);
+    const group = roomsByPartner.get(partnerId) ?? [];
+    group.push(room);
+    roomsByPartner.set(partnerId, group);
+  }
+  return roomsByPartner;
 }
 
 /** @param {Room} room */

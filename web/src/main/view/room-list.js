@@ -19,11 +19,12 @@ export function RoomList() {
   const rooms = [...store.rooms.values()]
     .map((room) => ({ room, title: getRoomTitle(room) }))
     .sort((a, b) => a.title.localeCompare(b.title));
+  const listRooms = store.directChats.createRoomLister();
   return h(
     "ul",
     { id: "room-list" },
     rooms.filter(({ room }) => room.section === "invite").map(renderInvite),
-    rooms.filter(({ room }) => room.section !== "invite").map(renderRoom),
+    rooms.filter(({ room }) => room.section !== "invite").map((entry) => renderRoom(entry, listRooms(entry.room)[0])),
     [...store.joins.entriesByAddress.values()]
       .filter((join) => store.rooms.get(join.address)?.section !== "invite")
       .map((join) =>
@@ -33,15 +34,17 @@ export function RoomList() {
   );
 }
 
-/** @param {{room: Room, title: string}} entry */
-function renderRoom({ room, title }) {
+/**
+ * @param {{room: Room, title: string}} entry
+ * @param {Room} currentRoom the room in which its conversation continues
+ */
+function renderRoom({ room, title }, currentRoom) {
   const isOpen = room === store.getOpenRoom();
   const messages = store.outbox.messages.filter((message) => message.roomId === room.id);
   const hasRefusal =
     messages.some((message) => message.isRefused) || store.uploads.listUploads(room.id).some((upload) => upload.error);
   const isWaiting = messages.some((message) => message.failure && !message.isRefused);
-  const isEarlierChat =
-    store.directChats.listRooms(room)[0] !== room || store.upgrades.findSuccessor(room) !== undefined;
+  const isEarlierChat = currentRoom !== room || store.upgrades.findSuccessor(room) !== undefined;
   if (isEarlierChat && !isOpen && !hasRefusal && !isWaiting && !room.hasDraft() && room.unread.count === 0) return null;
   return h(
     "li",
