@@ -288,6 +288,25 @@ class UnreadCountTest extends TwoServerRoom {
         assertUnreadCount(1);
     }
 
+    @Test
+    @ExpectedToFail(value = "a redaction discards only the block of its target", withExceptions = AssertionError.class)
+    void mentionInAnEditOfARedactedMessageOfAnEarlierBlockDoesNotCount() {
+        EventId originalId = creator.sendText(room, "original");
+        creator.sendTexts(room, "text", MessageBlock.CAPACITY);
+        sendReceipt(west.getRoom(room).getLength() - 1);
+        String content =
+                "{'body':'*','m.mentions':{'user_ids':['%s']},'m.new_content':{'body':'new'},'m.relates_to':{'rel_type':'m.replace','event_id':'%s'}}"
+                        .formatted(alice.id(), originalId);
+        creator.sendEvent(room, "m.room.message", null, TestServer.toJson(content));
+        if (new SyncClient(alice, room).getUnreadCount() != 1) {
+            throw new IllegalStateException("the mention of the edit is not counted");
+        }
+
+        creator.redactEvent(room, originalId);
+
+        assertUnreadCount(0);
+    }
+
     private void sendReceipt(int position) {
         west.userData.addReceipt(west.api.getView(west.getRoom(room)), position);
         west.api.handleReceipt(west.getRoom(room));
