@@ -530,6 +530,31 @@ class ApplicationServiceTest {
                 .containsExactly("before the removal", "m.room.member", "m.room.member", "last");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"joined", "shared"})
+    void serviceGetsAnEditOnlyIfItsUserMayReadTheOriginal(String visibility) throws InterruptedException {
+        amal.put("/rooms/" + roomId + "/state/m.room.history_visibility", "{'history_visibility':'" + visibility + "'}")
+                .assertOk();
+        String knownId = amal.sendText(roomId, "known").getString("event_id");
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        String missedId = amal.sendText(roomId, "missed").getString("event_id");
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        takeTextsUntil(amal, "joined again");
+
+        String edit =
+                "{'body':'%s','m.new_content':{'body':'new'},'m.relates_to':{'rel_type':'m.replace','event_id':'%s'}}";
+        amal.put("/rooms/" + roomId + "/send/m.room.message/edit1", edit.formatted("* known", knownId))
+                .assertOk();
+        amal.put("/rooms/" + roomId + "/send/m.room.message/edit2", edit.formatted("* missed", missedId))
+                .assertOk();
+
+        assertThat(takeTextsUntil(amal, "last"))
+                .isEqualTo(
+                        visibility.equals("shared")
+                                ? List.of("* known", "* missed", "last")
+                                : List.of("* known", "last"));
+    }
+
     @Test
     void backlogOutlastsARestartAfterAMergeHasCanceledTheJoin() throws InterruptedException {
         String otherId = cy.createRoom("{'preset':'public_chat'}");

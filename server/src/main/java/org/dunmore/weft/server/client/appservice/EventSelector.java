@@ -25,6 +25,7 @@ import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.ReadAccess;
+import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RoomMoves;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
@@ -132,14 +133,17 @@ final class EventSelector {
         IntPredicate isReadable = createReaderTest(view, members);
         // The result depends only on the state before the event, and on the member events that arrived before it.
         Map<IntIntPair, Boolean> joinResults = new HashMap<>();
-        return (event, body) -> (aliasTest != null && aliasTest.test(event))
-                || ownsUser(body.sender())
-                || (body.type().equals(EventTypes.MEMBER) && ownsUser(Objects.requireNonNullElse(body.stateKey(), "")))
+        Predicate<StoredEvent> isFollowed = event -> (aliasTest != null && aliasTest.test(event))
                 || joinResults.computeIfAbsent(
                         IntIntPair.of(
                                 event.getFrontierBefore(),
                                 Collections.binarySearch(members.eventPositions, event.getPosition())),
-                        _ -> hasJoinedUser(view, event, members.userIds))
+                        _ -> hasJoinedUser(view, event, members.userIds));
+        // An edit repeats the text of its original.
+        return (event, body) -> ownsUser(body.sender())
+                || (body.type().equals(EventTypes.MEMBER) && ownsUser(Objects.requireNonNullElse(body.stateKey(), "")))
+                || (isFollowed.test(event)
+                        && isFollowed.test(Objects.requireNonNullElse(Relation.findEditedEvent(room, event), event)))
                 || isReadable.test(event.getPosition());
     }
 
