@@ -39,6 +39,7 @@ final class CopySource {
 
     private final WriteIndex index;
     private final Room room;
+    private final boolean hasPredecessor;
     private final CopyTarget target;
     private final Map<StateWrite, Boolean> verdicts = new HashMap<>();
     private final @Nullable EntryMerger strictMerger;
@@ -49,6 +50,7 @@ final class CopySource {
         this.room = room;
         this.strictMerger = strictMerger;
         index = graph.getIndex(room);
+        hasPredecessor = graph.getNode(room).predecessor() != null;
         target = new CopyTarget(graph, replacement);
     }
 
@@ -154,21 +156,32 @@ final class CopySource {
                 .anyMatch(write -> decisions.isBinding(write) && (write.isKick() || write.isBanOrSeal()))) {
             return false;
         }
-        Membership membership = decisions.getLatestState(userWrites.stream()).getMembership(userId);
-        if (membership == Membership.JOIN || membership == Membership.INVITE) {
-            return true;
-        }
-        StateEvent join = before.get(EventTypes.MEMBER, userId);
         // As in one room, a leave cancels no concurrent change.
         StateWrite lastWrite =
                 userWrites.stream().filter(decisions::precedesCopy).findFirst().orElse(null);
-        if (join == null
-                || (lastWrite != null
-                        && !(lastWrite.admitsUser() && userWrites.stream().anyMatch(decisions::isRevoked)))) {
+        // The state can have later events that are no decisions, such as copies.
+        boolean wasPresent = isAdmitted(decisions.getStateBeforeCopy(), userId);
+        if (lastWrite != null && lastWrite.admitsUser() && wasPresent) {
+            return true;
+        }
+        boolean hadLeft = lastWrite != null && !lastWrite.admitsUser() && !wasPresent;
+        if (hadLeft && !decisions.hasConcurrentDecision(userWrites)) {
+            return false;
+        }
+        if (isAdmitted(decisions.getLatestState(userWrites.stream()), userId)) {
+            return true;
+        }
+        StateEvent join = before.get(EventTypes.MEMBER, userId);
+        if (join == null || hadLeft) {
             return false;
         }
         StateWrite admission = new StateWrite(room, StateWrite.findAdmission(join));
         return index.concernsSuccessor(admission) && isAccepted(admission);
+    }
+
+    private static boolean isAdmitted(RoomState state, String userId) {
+        Membership membership = state.getMembership(userId);
+        return membership == Membership.JOIN || membership == Membership.INVITE;
     }
 
     /** Returns the lowest level that a user has set in the replacement, or else that of a creator or of an accepted grant. */
@@ -188,20 +201,44 @@ final class CopySource {
                     long usedLevel = usedLevels.getUserLevel(event.getSender());
                     return usedLevel <= latestLevel || usedLevels.isCreator(event.getSender())
                             ? Math.max(usedLevel, latestLevel)
-                            : Math.max(latestLevel, getGrantedLevel(usedEntry, event));
+                            : Math.max(latestLevel, getGrantedLevel(usedEntry, event, decisions));
                 });
     }
 
-    /** Returns the value of {@code entry} before {@code event} among the accepted writes, or the lowest level if it has none. */
-    private long getGrantedLevel(LevelDocument.Entry entry, StateEvent event) {
-        return EntryMerger.listRoomHeads(
+    /** Returns the level that {@code entry} gives before {@code event}, without the writes that are refused or revoked. */
+    private long getGrantedLevel(LevelDocument.Entry entry, StateEvent event, TargetDecisions decisions) {
+        StateWrite grant = EntryMerger.listRoomHeads(
                         index,
                         CopiedRegister.createForEntry(entry),
-                        write -> write.isIncludedIn(event.getFrontierBefore()) && isAccepted(write))
+                        write -> write.isIncludedIn(event.getFrontierBefore())
+                                && isAccepted(write)
+                                && !decisions.revocationFilter().test(write))
                 .stream()
                 .min(Comparator.comparingLong(StateWrite::getPermissiveness))
-                .map(StateWrite::level)
-                .orElse(Long.MIN_VALUE);
+                .orElse(null);
+        Long level = grant != null ? grant.level() : findInheritedLevel(entry, event);
+        if (level != null) {
+            return level;
+        }
+        return entry.equals(StateWrite.USERS_DEFAULT)
+                ? LevelDocument.getDefaultLevel(entry)
+                : getGrantedLevel(StateWrite.USERS_DEFAULT, event, decisions);
+    }
+
+    /**
+     * Returns the value that first levels or copies gave to {@code entry} before {@code event}, and before the users' writes that it follows.
+     * {@link SenderRights} checks that value against the earlier rooms.
+     */
+    private @Nullable Long findInheritedLevel(LevelDocument.Entry entry, StateEvent event) {
+        if (!hasPredecessor) {
+            return null;
+        }
+        StateEvent first = index.streamLevelWrites(entry, _ -> true)
+                .filter(write -> write.isIncludedIn(event.getFrontierBefore()))
+                .map(StateWrite::event)
+                .min(Comparator.comparingInt(StateEvent::getIndex))
+                .orElse(event);
+        return room.getState(first.getFrontierBefore()).getPowerLevels().findEntryLevel(entry.section(), entry.name());
     }
 
     /**

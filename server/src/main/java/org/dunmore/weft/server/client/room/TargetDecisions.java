@@ -49,11 +49,18 @@ record TargetDecisions(CopyTarget target, @Nullable StateWrite copy, Predicate<S
     /** Like {@link #getLatestState}, but without the effect of the copy and of later ones, unless a decision is concurrent with it. */
     RoomState getStateAtCopy(Stream<StateWrite> decisions) {
         List<StateWrite> listed = decisions.toList();
-        int frontier =
-                copy == null ? target.room.getCurrentFrontier() : copy.event().getFrontierBefore();
-        return listed.stream().anyMatch(decision -> isBinding(decision) && !precedesCopy(decision))
-                ? getLatestState(listed.stream())
-                : target.room.getState(frontier);
+        return hasConcurrentDecision(listed) ? getLatestState(listed.stream()) : getStateBeforeCopy();
+    }
+
+    /** Returns the current state if there is no copy. */
+    RoomState getStateBeforeCopy() {
+        return target.room.getState(
+                copy == null ? target.room.getCurrentFrontier() : copy.event().getFrontierBefore());
+    }
+
+    /** Returns whether one of {@code decisions} binds, and is concurrent with the copy. */
+    boolean hasConcurrentDecision(List<StateWrite> decisions) {
+        return decisions.stream().anyMatch(decision -> isBinding(decision) && !precedesCopy(decision));
     }
 
     /** Returns the level of {@code requirement} in {@code state}, without the writes that are revoked, or were canceled since. */
