@@ -496,17 +496,27 @@ final class StateCopier {
                 .orElse(null);
     }
 
-    /** Returns the redaction of {@code original}, if its sender could redact that event in the replacement. */
+    /** Returns the redaction of {@code original}, if its sender could redact that event in the replacement, or is its author and was not removed. */
     private @Nullable StoredEvent findRedaction(StateWrite original) {
         StoredEvent redaction =
                 links.findRedaction(original.room(), original.event().getPosition());
+        if (redaction == null) {
+            return null;
+        }
         RoomState state = target.getCurrentState();
-        return redaction != null
-                        && Memberships.isPresent(state.getMembership(redaction.getSender()))
-                        && (redaction.getSender().equals(original.event().getSender())
-                                || state.getPowerLevels().permitsRedaction(redaction.getSender()))
-                ? redaction
-                : null;
+        String senderId = redaction.getSender();
+        boolean isPresent = Memberships.isPresent(state.getMembership(senderId));
+        boolean isPermitted = senderId.equals(original.event().getSender())
+                ? isPresent
+                        || graph.listLaterRooms(original.room()).stream().noneMatch(room -> isRemoved(room, senderId))
+                : isPresent && state.getPowerLevels().permitsRedaction(senderId);
+        return isPermitted ? redaction : null;
+    }
+
+    /** Returns whether another user has ended the membership of {@code userId} in {@code room}. */
+    private static boolean isRemoved(Room room, String userId) {
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        return member != null && !Memberships.isPresent(member.getMembership()) && !StateWrite.isOwnMembership(member);
     }
 
     /** Returns whether the user has declined {@code admission} or a copy of it, and has not joined that room anyway. */
