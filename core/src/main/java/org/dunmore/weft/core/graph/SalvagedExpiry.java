@@ -104,8 +104,13 @@ public record SalvagedExpiry(
         store.delete(createKey(roomId));
     }
 
-    public SalvagedExpiry replacePolicy(EventId newPolicyId) {
-        return new SalvagedExpiry(newPolicyId, lastExpiredId, earlierPolicyIds, chainEnds, forkIds);
+    /** Returns the expiry under {@code newPolicyId}, without the events whose timestamps exceed {@code maxTimestamp}. */
+    public SalvagedExpiry replacePolicy(EventId newPolicyId, long maxTimestamp) {
+        Map<ServerKey, ChainEnd> newEnds = new LinkedHashMap<>(chainEnds);
+        newEnds.replaceAll((_, end) -> new ChainEnd(end.sequence, Math.min(end.timestamp, maxTimestamp)));
+        // The ancestors of lastExpiredId are hidden whatever their timestamps.
+        EventId newLastId = newEnds.equals(chainEnds) ? lastExpiredId : EventId.ZERO;
+        return new SalvagedExpiry(newPolicyId, newLastId, earlierPolicyIds, newEnds, forkIds);
     }
 
     public SalvagedExpiry addFork(EventId eventId) {

@@ -22,15 +22,20 @@ public final class RetentionPolicies {
     /** Returns 0 unless {@code policy} has a positive integer lifetime, and a sender who could redact any message. */
     public static long readLifetimeMillis(RoomView view, StateEvent policy) {
         Room room = view.getRoom();
-        JsonNode lifetime = Contents.parseContent(
-                        room.getEvent(policy.getPosition()).getBody())
-                .path(MAX_LIFETIME);
-        return lifetime.isIntegralNumber()
-                        && lifetime.canConvertToLong()
-                        && view.isShownInFull(policy.getPosition())
+        return view.isShownInFull(policy.getPosition())
                         && room.getState(policy.getFrontierBefore())
                                 .getPowerLevels()
                                 .permitsRedaction(policy.getSender())
+                ? parseLifetimeMillis(room, policy)
+                : 0;
+    }
+
+    /** Returns the lifetime in the stored content of {@code policy}, even if that is redacted or sealed, or 0 if it has none. */
+    public static long parseLifetimeMillis(Room room, StateEvent policy) {
+        JsonNode lifetime = Contents.parseContent(
+                        room.getEvent(policy.getPosition()).getBody())
+                .path(MAX_LIFETIME);
+        return lifetime.isIntegralNumber() && lifetime.canConvertToLong()
                 ? Math.clamp(lifetime.longValue(), 0, MAX_LIFETIME_MILLIS)
                 : 0;
     }

@@ -26,6 +26,7 @@ import org.dunmore.weft.core.view.ExpiredEvents;
 import org.dunmore.weft.core.view.RetentionPolicies;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -257,19 +258,30 @@ final class RetentionEnforcer {
         /** Returns whether {@code expiry} holds: until its policy has returned, and then while the lifetime is no longer than that one's. */
         private boolean confirmExpiry(SalvagedExpiry expiry, @Nullable StateEvent policy) {
             StateEvent original = room.getStateGraph().listEventsOfKey(RetentionPolicies.EVENT_TYPE, "").stream()
-                    .filter(event -> event.getId().equals(expiry.policyId()))
+                    .filter(event -> isSameOrCopy(event, expiry.policyId()))
                     .findFirst()
                     .orElse(null);
-            if (original == null && (policy == null || expiry.earlierPolicyIds().contains(policy.getId()))) {
+            if (original == null && (policy == null || expiry.earlierPolicyIds().stream().anyMatch(id -> isSameOrCopy(policy, id)))) {
                 return true;
             }
-            long originalLifetimeMillis = readLifetimeMillis(original);
+            long originalLifetimeMillis = original == null ? 0 : RetentionPolicies.parseLifetimeMillis(room, original);
             if (originalLifetimeMillis == 0 && lifetimeMillis > 0) {
-                // The original is destroyed, redacted, or sent again with a new ID.
-                storeExpiry(expiry.replacePolicy(requireNonNull(policy).getId()));
+                // The original is destroyed or erased, so only timestamps tell what has expired under lifetimeMillis.
+                SalvagedExpiry replaced = expiry.replacePolicy(
+                        requireNonNull(policy).getId(), context.scheduler().getWallMillis() - lifetimeMillis);
+                storeExpiry(replaced);
+                if (!replaced.chainEnds().equals(expiry.chainEnds())) {
+                    views.apply(room).reportExpiryEnd(Math.min(readRow(EXPIRED_END_ROW), room.getLength() - 1));
+                }
                 return true;
             }
             return lifetimeMillis > 0 && lifetimeMillis <= originalLifetimeMillis;
+        }
+
+        /** Returns whether {@code policy} is the event {@code policyId}, or the copy as which a rebuild has sent that again. */
+        private boolean isSameOrCopy(StateEvent policy, EventId policyId) {
+            return policy.getId().equals(policyId)
+                    || policy.getId().equals(EventReissuer.findCopyId(context.store(), room, policyId));
         }
 
         @Nullable

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -119,6 +120,53 @@ class ExpiryPositionTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, 0", "1, -86400000", "6, 0", "6, 86400000"})
+    void policyAfterARedactedOneShowsMessagesOnlyIfItsLifetimeIsLonger(int lifetimeFactor, long clockSkewMillis) {
+        EventId policyId = setPolicy();
+        EventId messageId = fixture.sendMessage(0);
+        awaitExpiry(messageId);
+        simulation.runFor(10_000);
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
+        fixture.awaitConvergence(0, 1, 2);
+        assertThat(isShown(2, messageId)).isFalse();
+
+        fixture.splitNetwork(2);
+        fixture.getServer(2).setClockSkewMillis(clockSkewMillis);
+        fixture.redactEvent(0, policyId);
+        EventId newPolicyId = sendPolicy(lifetimeFactor * LIFETIME_MILLIS);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(2, newPolicyId);
+        simulation.runFor(2000);
+
+        assertThat(List.of(isShown(0, messageId), isShown(2, messageId))).containsOnly(lifetimeFactor > 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void policyAfterAnErasedOneShowsMessagesOnlyIfItsLifetimeIsLonger(int lifetimeFactor) {
+        simulation.setErasureQuarantine(Duration.ofMinutes(5)).enableServerLogs();
+        List.of(0, 1, 2).forEach(index -> fixture.restartServer(index, _ -> {}));
+        LogOwner owner = new LogOwner(simulation, fixture.getServer(1));
+        EventId policyId = setPolicy();
+        EventId messageId = fixture.sendMessage(0);
+        awaitExpiry(messageId);
+        simulation.runFor(60_000);
+        owner.awaitReplication(120_000);
+        fixture.splitNetwork(1);
+        fixture.redactEvent(0, policyId);
+        simulation.runUntil(() -> fixture.isErased(0, policyId), LIFETIME_MILLIS, () -> "the policy is not erased");
+        EventId newPolicyId = sendPolicy(lifetimeFactor * LIFETIME_MILLIS);
+
+        fixture.restartServer(1, SimulatedServer::wipeDisk);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(1, newPolicyId);
+        simulation.runFor(60_000);
+
+        assertThat(fixture.isErased(1, policyId)).isTrue();
+        assertThat(List.of(isShown(0, messageId), isShown(1, messageId))).containsOnly(lifetimeFactor > 1);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void lossOfTheDiskShowsNoExpiredMessageAndHidesNoMissedOne(boolean restoresBackup) {
         simulation.enableServerLogs();
@@ -215,14 +263,17 @@ class ExpiryPositionTest {
         assertThat(isShown(2, messageId)).as("the expired message is shown").isFalse();
     }
 
-    private void setPolicy() {
+    private EventId setPolicy() {
+        EventId policyId = sendPolicy(LIFETIME_MILLIS);
+        fixture.awaitEvent(1, policyId);
+        return policyId;
+    }
+
+    private EventId sendPolicy(long lifetimeMillis) {
         SimulatedUser creator = fixture.getUser(0);
-        fixture.awaitEvent(
-                1,
-                simulation.awaitResult(creator.sendEvents(
-                        fixture.roomId(),
-                        List.of(creator.createBody(
-                                "m.room.retention", "", "{\"max_lifetime\":" + LIFETIME_MILLIS + "}")))));
+        return simulation.awaitResult(creator.sendEvents(
+                fixture.roomId(),
+                List.of(creator.createBody("m.room.retention", "", "{\"max_lifetime\":" + lifetimeMillis + "}"))));
     }
 
     private void awaitExpiry(EventId messageId) {
