@@ -11,6 +11,18 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 class ExpiredMessageTest extends FederationFixture {
+    /** Only a new event activates the policy on a member that stored the first one under a release without retention. */
+    @Test
+    void repeatedPolicyIsANewEvent() throws Exception {
+        addSouth();
+        String path = "/rooms/" + roomId + "/state/m.room.retention/";
+        Map<String, Object> policy = Map.of("max_lifetime", 600_000);
+
+        JsonNode firstResponse = alice.sendRequest("PUT", path, policy);
+
+        assertThat(alice.sendRequest("PUT", path, policy)).isNotEqualTo(firstResponse);
+    }
+
     @Test
     void noClientInterfaceServesAnExpiredMessageOrItsFile() throws Exception {
         JsonClient bob = addSouth();

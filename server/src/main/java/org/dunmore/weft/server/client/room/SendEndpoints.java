@@ -19,6 +19,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RedactionCancellations;
+import org.dunmore.weft.core.view.RetentionPolicies;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.UpgradeRecords;
 import org.dunmore.weft.server.client.account.Session;
@@ -41,7 +42,7 @@ public final class SendEndpoints {
     private static final String TRANSACTION_ID_PROPERTY = "org.dunmore.weft.transaction_id";
 
     private static final Set<String> MODERATION_TYPES =
-            Set.of(EventTypes.MEMBER, EventTypes.POWER_LEVELS, EventTypes.JOIN_RULES, EventTypes.SEAL);
+            Set.of(EventTypes.MEMBER, EventTypes.POWER_LEVELS, EventTypes.JOIN_RULES, EventTypes.SEAL, RetentionPolicies.EVENT_TYPE);
 
     private final SessionRouter routes;
     private final RoomAccess rooms;
@@ -232,7 +233,7 @@ public final class SendEndpoints {
 
     /**
      * Returns the room's last state event if it equals the requested one. Moderation is always written again, because its
-     * effect depends on the messages that precede it.
+     * effect depends on the messages that precede it. So is a retention policy, whose first event a member may ignore.
      */
     private @Nullable StoredEvent findRepeatedEvent(
             Room room, String sender, String type, String stateKey, ObjectNode content) {
