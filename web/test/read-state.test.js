@@ -9,6 +9,7 @@ import {
   findRow,
   pages,
   readTexts,
+  searchText,
   selectRoom,
   sendText,
   waitForBadge,
@@ -195,6 +196,31 @@ test("“Mark read” on expired messages blocks no later receipt", async () => 
   await waitUntilOnScreen(page, "Close the well");
   await waitForReceiptDelay(page);
   assert.ok(requestUrls.some((url) => url.endsWith(`/receipt/m.read/${eventId}`)));
+});
+
+test("an edit of an unavailable message is read only when its row shows its text, which the search finds", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Unavailable", reader);
+  const page = await pages.openRoom(reader, "Unavailable");
+  const targetResponse = Promise.withResolvers();
+  await page.route("**/rooms/*/event/*", (route) => targetResponse.promise.then(() => route.continue()));
+  const receiptUrls = [];
+  page.on("request", (request) => {
+    if (request.url().includes("/receipt/m.read/")) receiptUrls.push(decodeURIComponent(request.url()));
+  });
+  // The server answers 404 for this ID, as for that of an expired message.
+  const edit = await writer.sendEdit(roomId, { event_id: `$${"A".repeat(43)}` }, "Meet at gate 2");
+  const hasReceipt = () => receiptUrls.some((url) => url.endsWith(edit.event_id));
+  await findRow(page, edit).getByText("Loading…").waitFor();
+  await waitForReceiptDelay(page);
+  assert.equal(hasReceipt(), false);
+
+  targetResponse.resolve();
+  await findRow(page, edit).getByText("Meet at gate 2").waitFor();
+  await waitUntil("the edit has a receipt", hasReceipt);
+  await clickButton(page, "All rooms");
+  await searchText(page, "gate");
+  assert.deepEqual(await readTexts(page, "#search"), ["Meet at gate 2"]);
 });
 
 test("a refused receipt blocks no later one, and makes no skipped message read", async () => {

@@ -112,7 +112,7 @@ async function findShownMessage(roomId, event) {
   const originalId = event.content["m.relates_to"]?.event_id;
   if (typeof originalId !== "string" || !/^\$[\w-]{43}$/.test(originalId)) return undefined;
   const original = await fetchOptional(encodePath`/rooms/${roomId}/event/${originalId}`);
-  if (!original || isRedacted(original)) return undefined;
-  if (!isValidEdit(event, original)) return event;
+  if (original && isRedacted(original)) return undefined;
+  if (!original || !isValidEdit(event, original)) return event;
   return findLatestEdit(original)?.event_id === event.event_id ? original : undefined;
 }

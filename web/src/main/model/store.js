@@ -13,7 +13,7 @@ import { Joins } from "./joins.js";
 import { KeyExchange, MAX_LISTED_DEVICE_COUNT } from "./key-exchange.js";
 import { hasKeyStore } from "./key-store.js";
 import { Outbox } from "./outbox.js";
-import { getTargetId } from "./relations.js";
+import { getTargetId, isEdit } from "./relations.js";
 import { Room } from "./room.js";
 import { RoomBadges } from "./room-badges.js";
 import { session } from "./storage.js";
@@ -171,7 +171,11 @@ class Store {
     room.network.startRequests();
     if (!isRoomCovered && ["chat", "late"].includes(this.panel)) {
       const { visibleIds } = this.panel === "late" ? room.late : room.timeline;
-      room.unread.recordViewport(this.#listVisibleEvents(room, shownEvents, visibleIds), this.panel === "chat");
+      // The row of an edit has no text while its original is loading.
+      const events = this.#listVisibleEvents(room, shownEvents, visibleIds).filter(
+        (event) => !isEdit(event) || !getTargetId(event) || room.targets.findTarget(getTargetId(event)) !== undefined,
+      );
+      room.unread.recordViewport(events, this.panel === "chat");
     }
     if (this.panel === "chat") {
       room.late.startLabelRequest();

@@ -78,8 +78,10 @@ function Message(props) {
     props;
   const isOwn = event.sender === ownUserId;
   const targetId = getTargetId(event);
-  // The quotation has the latest text. This edit may be obsolete, or belong to a removed or invisible message.
-  const isQuotedEdit = isEdit(event) && targetId && (!target || isRedacted(target) || isValidEdit(event, target));
+  // The quotation has the latest text. This edit may be obsolete, or belong to a removed message. If the original
+  // is unavailable, as after its expiry, only this row can show the text.
+  const isQuotedEdit =
+    isEdit(event) && targetId && target !== null && (!target || isRedacted(target) || isValidEdit(event, target));
   return h(
     "li",
     { class: isOwn ? "message own" : "message", "data-event-id": event.event_id, "aria-current": props.isMarked },
