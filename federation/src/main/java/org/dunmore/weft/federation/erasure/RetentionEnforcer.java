@@ -190,6 +190,10 @@ final class RetentionEnforcer {
         int frontier;
 
         private final Room room;
+
+        /** The lifetimes of the policies that {@code chains} has named. An author's redaction erases the stored one at once. */
+        private final Map<EventId, Long> lifetimeMillisByPolicyId = new HashMap<>();
+
         private @Nullable ExpiredChains chains;
         private long lifetimeMillis;
         private int erasableEndPosition;
@@ -261,21 +265,32 @@ final class RetentionEnforcer {
                     .filter(event -> isSameOrCopy(event, expiry.policyId()))
                     .findFirst()
                     .orElse(null);
-            if (original == null && (policy == null || expiry.earlierPolicyIds().stream().anyMatch(id -> isSameOrCopy(policy, id)))) {
+            if (original == null
+                    && (policy == null
+                            || expiry.earlierPolicyIds().stream().anyMatch(id -> isSameOrCopy(policy, id)))) {
                 return true;
             }
-            long originalLifetimeMillis = original == null ? 0 : RetentionPolicies.parseLifetimeMillis(room, original);
-            if (originalLifetimeMillis == 0 && lifetimeMillis > 0) {
-                // The original is destroyed or erased, so only timestamps tell what has expired under lifetimeMillis.
-                SalvagedExpiry replaced = expiry.replacePolicy(
-                        requireNonNull(policy).getId(), context.scheduler().getWallMillis() - lifetimeMillis);
+            long storedLifetimeMillis = original == null ? 0 : RetentionPolicies.parseLifetimeMillis(room, original);
+            if (storedLifetimeMillis > 0) {
+                lifetimeMillisByPolicyId.put(expiry.policyId(), storedLifetimeMillis);
+            }
+            Long originalLifetimeMillis = lifetimeMillisByPolicyId.get(expiry.policyId());
+            if (lifetimeMillis == 0 || (originalLifetimeMillis != null && lifetimeMillis > originalLifetimeMillis)) {
+                return false;
+            }
+            if (storedLifetimeMillis == 0) {
+                // The original is destroyed or erased. If its lifetime is unknown, timestamps bound what stays hidden.
+                long maxTimestamp = originalLifetimeMillis == null
+                        ? context.scheduler().getWallMillis() - lifetimeMillis
+                        : Long.MAX_VALUE;
+                SalvagedExpiry replaced =
+                        expiry.replacePolicy(requireNonNull(policy).getId(), maxTimestamp);
                 storeExpiry(replaced);
                 if (!replaced.chainEnds().equals(expiry.chainEnds())) {
                     views.apply(room).reportExpiryEnd(Math.min(readRow(EXPIRED_END_ROW), room.getLength() - 1));
                 }
-                return true;
             }
-            return lifetimeMillis > 0 && lifetimeMillis <= originalLifetimeMillis;
+            return true;
         }
 
         /** Returns whether {@code policy} is the event {@code policyId}, or the copy as which a rebuild has sent that again. */

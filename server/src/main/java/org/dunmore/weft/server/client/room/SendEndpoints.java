@@ -41,8 +41,12 @@ public final class SendEndpoints {
 
     private static final String TRANSACTION_ID_PROPERTY = "org.dunmore.weft.transaction_id";
 
-    private static final Set<String> MODERATION_TYPES =
-            Set.of(EventTypes.MEMBER, EventTypes.POWER_LEVELS, EventTypes.JOIN_RULES, EventTypes.SEAL, RetentionPolicies.EVENT_TYPE);
+    private static final Set<String> MODERATION_TYPES = Set.of(
+            EventTypes.MEMBER,
+            EventTypes.POWER_LEVELS,
+            EventTypes.JOIN_RULES,
+            EventTypes.SEAL,
+            RetentionPolicies.EVENT_TYPE);
 
     private final SessionRouter routes;
     private final RoomAccess rooms;
