@@ -7,4 +7,4 @@
 - **Fix.** Members send nothing more. The departed server keeps the events outside the past of its removal in its own server log, as the room's tail, while its last event is a merge or erasure event (`MemberCopies.findUnreturnableStart`). That includes the concurrent events that a report cites.
 - **Test.** `DepartedReportLossTest`, with `ReadRightsChecker`: a leave, a ban and a concurrent ban, each with three reports and three losses. It replaces `DepartedRedactionTest.wipedServerGetsItsReportBack`, whose servers had no server logs.
 - **Cost.** Chunks in the server log for each such room, until the server joins again or deletes the room. No format changes.
-- **Limits.** A reachable replica of the server log must hold the tail. There is none for over 1,024 events, or before a member has confirmed the removal, which takes 30 s after an own leave.
+- **Limits.** A reachable replica of the server log must hold the tail. There is none for over 1,024 events, or before a member has confirmed the removal, which takes 30 s after an own leave. `reportReturnsAfterMoreConcurrentEventsThanATailHolds` has 1,100 events, and is expected to fail.

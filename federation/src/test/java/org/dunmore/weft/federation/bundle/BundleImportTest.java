@@ -24,6 +24,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.Node;
@@ -248,7 +249,19 @@ class BundleImportTest implements TimeSource {
                 store,
                 this,
                 new Random(1));
-        node.startEraser(new ViewRegistry(store, node.getRooms())::getView, Eraser.DEFAULT_QUARANTINE);
+        ViewRegistry views = new ViewRegistry(store, node.getRooms());
+        node.startEraser(
+                room -> {
+                    RoomView view = views.getView(room);
+                    assertThat(view.getRedactions().listPositions().size())
+                            .as("redactions in the room")
+                            .isZero();
+                    return view;
+                },
+                Eraser.DEFAULT_QUARANTINE);
+        node.getRooms().addErasureListener((_, position, _) -> {
+            throw new AssertionError("the event at position " + position + " is erased, but the room has no redaction");
+        });
         return node;
     }
 

@@ -51,6 +51,8 @@ class DepartedRedactionTest {
             fixture.restartServer(DEPARTED, _ -> {});
         }
         assertThat(isShown(targetId)).isTrue();
+        simulation.runFor(60_000);
+        assertThat(isShown(targetId)).as("shown 60 s later").isTrue();
     }
 
     @Test

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members serve a departed server only the past of its removal, so its server log returns its reports of redactions. */
 class DepartedReportLossTest {
@@ -57,6 +58,39 @@ class DepartedReportLossTest {
         }
         assertThat(fixture.getRoom(MEMBER).getChains().getOrigins())
                 .allMatch(origin -> origin.getBranches().size() == 1);
+    }
+
+    @Test
+    void reportReturnsAfterManyEventsThatAreConcurrentWithTheBan() {
+        assertReportReturns(1000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the server log holds no tail of over 1,024 events", withExceptions = AssertionError.class)
+    void reportReturnsAfterMoreConcurrentEventsThanATailHolds() {
+        assertReportReturns(1100);
+    }
+
+    private void assertReportReturns(int concurrentEventCount) {
+        fixture.splitNetwork(CREATOR);
+        fixture.awaitEvent(
+                DEPARTED,
+                simulation.awaitResult(
+                        fixture.getUser(AUTHOR).sendMessages(fixture.roomId(), concurrentEventCount, 10)));
+        removeServer(CREATOR);
+        fixture.redactEvent(CREATOR, targetIds.getFirst());
+        simulation.runFor(120_000);
+        if (isShown(targetIds.getFirst())) {
+            throw new IllegalStateException("the departed server shows the redacted message before its wipe");
+        }
+
+        fixture.splitNetwork(CREATOR);
+        fixture.restartServer(DEPARTED, SimulatedServer::wipeDisk);
+        simulation.runFor(120_000);
+
+        assertThat(isShown(targetIds.getFirst()))
+                .as("the redacted message is shown")
+                .isFalse();
     }
 
     @Test

@@ -63,8 +63,18 @@ class FlappingLinkTest {
             matches = ".+",
             disabledReason = "the seeds that fail depend on the room version")
     @ExpectedToFail(value = "the gap needs more contacts than P4 permits", withExceptions = AssertionError.class)
-    void gapsOfTheSlowestRandomRunsCrossAFlappingLinkWithinTheirBound() {
-        List.of(115, 13).forEach(seed -> new FlappingRun(seed, false).runSeed());
+    void gapOfSeed115CrossesAFlappingLinkWithinItsBound() {
+        new FlappingRun(115, false).runSeed();
+    }
+
+    @Test
+    @DisabledIfSystemProperty(
+            named = "weft.room.version",
+            matches = ".+",
+            disabledReason = "the seeds that fail depend on the room version")
+    @ExpectedToFail(value = "the gap needs more contacts than P4 permits", withExceptions = AssertionError.class)
+    void gapOfSeed13CrossesAFlappingLinkWithinItsBound() {
+        new FlappingRun(13, false).runSeed();
     }
 
     @Test

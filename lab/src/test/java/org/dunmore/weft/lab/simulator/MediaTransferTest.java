@@ -79,6 +79,34 @@ class MediaTransferTest {
         assertThat(service.isCited(id)).isTrue();
     }
 
+    /** The wiped server imports a remote user's forward and then the uploader's, before the upload returns. */
+    @Test
+    void forwardsOfAnEncryptedAttachmentEndNoRightAfterAWipe() {
+        createSites(1, 2_000_000);
+        startServers();
+        SimulatedServer origin = west.getFirst();
+        MediaId id = files.get(origin).addUpload(fixture.getUser(0).id(), 2000);
+        String content = "{\"msgtype\":\"m.file\",\"file\":{\"url\":\"mxc://" + origin.getName() + "/" + id + "\"}}";
+        for (SimulatedUser user : List.of(fixture.getUser(1), fixture.getUser(0))) {
+            simulation.awaitResult(
+                    user.sendEvents(fixture.roomId(), List.of(user.createBody(EventTypes.MESSAGE, null, content))));
+            fixture.awaitConvergence(0, 1);
+        }
+
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        MemoryMediaFiles newFiles = new MemoryMediaFiles(simulation, origin);
+        MediaService service = origin.getNode().startMedia(newFiles, origin.getProcess()::getView, _ -> -1);
+        fixture.awaitConvergence(0, 1);
+        assertThat(service.hasCitation(id)).as("the remote forward is indexed").isTrue();
+        newFiles.restoreUpload(files.get(origin), id);
+        origin.getProcess().runTask(() -> service.verifyCitations(id));
+        simulation.runFor(60_000);
+
+        assertThat(service.isUncitedUpload(id))
+                .as("the file is served by its ID")
+                .isTrue();
+    }
+
     @Test
     void pendingFilesWaitForAHeal() {
         createSites(3, 1_000_000);

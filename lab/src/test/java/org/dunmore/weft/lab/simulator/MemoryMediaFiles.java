@@ -42,6 +42,13 @@ final class MemoryMediaFiles implements MediaFiles {
         return id;
     }
 
+    /** Copies the upload {@code id} from {@code source}, as the server log returns it after a wipe. */
+    void restoreUpload(MemoryMediaFiles source, MediaId id) {
+        manifests.put(id, source.manifests.get(id));
+        storedLengths.put(id, source.getStoredLength(id));
+        uploaders.put(id, source.findUploader(id));
+    }
+
     void setDiskFull(boolean value) {
         diskFull = value;
     }

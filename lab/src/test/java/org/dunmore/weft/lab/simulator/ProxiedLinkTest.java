@@ -9,6 +9,7 @@ import org.dunmore.weft.federation.ForwardingProtocol;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two sites behind proxies that terminate TCP, so that a handshake takes 1 ms and a message's round trip 600 ms. */
 class ProxiedLinkTest {
@@ -49,6 +50,28 @@ class ProxiedLinkTest {
 
         // The link needs 5 s for them. The least batch in each round trip takes 300 s.
         owner.awaitReplication(40_000);
+    }
+
+    /** The link needs 3 s for the messages, and the rows take an eighth of it. With site labels, all messages arrive. */
+    @Test
+    @ExpectedToFail(
+            value = "without site labels, the server log holds the queue at a few batches a second",
+            withExceptions = AssertionError.class)
+    void toDeviceBacklogDrainsBesideTheServerLogWithoutSiteLabels() {
+        simulation.getServers().forEach(server -> server.setSite(""));
+        MailboxFixture mail = startServers(2_000_000);
+        LogOwner owner = new LogOwner(simulation, simulation.getServer(0));
+        int rowsPerSecond = 30;
+
+        mail.sendMessages(0, 1, 500);
+        for (int second = 0; second < 30; second++) {
+            owner.putRows(second * rowsPerSecond, (second + 1) * rowsPerSecond, "x".repeat(1000));
+            simulation.runFor(1000);
+        }
+
+        assertThat(mail.listReceived(0, 1).size())
+                .as("messages delivered in 30 s")
+                .isEqualTo(500);
     }
 
     private MailboxFixture startServers(int bitsPerSecond) {

@@ -153,12 +153,43 @@ class FileRightByIdTest extends FederationFixture {
         String originalId = sendEncryptedEvent(Map.of("org.dunmore.weft.files", List.of(Map.of("url", uri))));
         awaitEqualRooms();
 
-        forwardEncryptedFile(bob, uri);
+        forwardEncryptedFile(bob, roomId, uri);
         waitUntil(() -> Files.exists(getUploadPath("south", uri)));
         alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + originalId + "/1", Map.of());
         awaitEqualRooms();
 
         assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void forwardOfAnUnopenedForwardOutlastsBothEarlierEvents() throws Exception {
+        JsonClient bob = addSouth();
+        federation.addServer("east");
+        JsonClient carol = federation.registerUser("east", "carol");
+        waitUntil(() -> federation
+                        .createAdminClient("east")
+                        .get("/status")
+                        .path("peers")
+                        .size()
+                == 2);
+        String forwardRoomId = TrainingRun.createRoom(bob, "first forward");
+        TrainingRun.joinRoom(carol, forwardRoomId, "south");
+        String uri = uploadFile(alice, CONTENT);
+        String originalId = sendEncryptedEvent(Map.of("org.dunmore.weft.files", List.of(Map.of("url", uri))));
+        awaitEqualRooms();
+        String forwardId = forwardEncryptedFile(bob, forwardRoomId, uri);
+        waitUntil(() -> Files.exists(getUploadPath("south", uri)));
+        waitUntil(() -> carol.get("/rooms/" + forwardRoomId + "/messages?dir=b")
+                .toString()
+                .contains(uri));
+
+        forwardEncryptedFile(carol, TrainingRun.createRoom(carol, "second forward"), uri);
+        waitUntil(() -> Files.exists(getUploadPath("east", uri)));
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + originalId + "/1", Map.of());
+        bob.sendRequest("PUT", "/rooms/" + forwardRoomId + "/redact/" + forwardId + "/1", Map.of());
+        waitUntil(() -> Files.notExists(getUploadPath("north", uri)) && Files.notExists(getUploadPath("south", uri)));
+
+        assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
     }
 
     @ParameterizedTest
@@ -188,7 +219,7 @@ class FileRightByIdTest extends FederationFixture {
         federation.startServer("north");
         String uri = uploadFile(alice, CONTENT);
         if (isForwarded) {
-            forwardEncryptedFile(alice, uri);
+            forwardEncryptedFile(alice, roomId, uri);
             awaitEqualRooms();
         }
         assertThat(pollDownloadStatus(bob, uri)).isEqualTo(200);
@@ -354,11 +385,13 @@ class FileRightByIdTest extends FederationFixture {
         return directory.resolve(serverName + "/data/media/uploads" + uri.substring(uri.lastIndexOf('/')));
     }
 
-    private void forwardEncryptedFile(JsonClient user, String uri) {
-        user.sendRequest(
-                "PUT",
-                "/rooms/" + roomId + "/send/m.room.message/forward",
-                Map.of("msgtype", "m.file", "body", "report", "file", Map.of("url", uri)));
+    private static String forwardEncryptedFile(JsonClient user, String targetRoomId, String uri) {
+        return user.sendRequest(
+                        "PUT",
+                        "/rooms/" + targetRoomId + "/send/m.room.message/forward",
+                        Map.of("msgtype", "m.file", "body", "report", "file", Map.of("url", uri)))
+                .path("event_id")
+                .asString();
     }
 
     private String sendEncryptedEvent(Map<String, ?> content) {

@@ -433,6 +433,17 @@ class ProvisionalAccountTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the hierarchy counts a withheld invite", withExceptions = AssertionError.class)
+    void hierarchyDescribesNoRoomOfAnInviteOfALostAccount() {
+        String roomId = returnRemoteInvite();
+
+        assertThat(newcomer.get("/_matrix/client/v1/rooms/" + roomId + "/hierarchy")
+                        .status())
+                .as("status of the hierarchy")
+                .isNotEqualTo(200);
+    }
+
+    @Test
     void syncDoesNotEndAnInviteThatItHasShown() {
         ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = false);
         String roomId = returnInvite();
