@@ -28,6 +28,8 @@ export class UnreadTracker {
   /** @type {MatrixEvent[]} the first unread messages, in history order */
   #messages = [];
   #hasAllMessages = false;
+  /** The number of messages that a load of #messages requests. */
+  #listLimit = MAX_TRACKED_MESSAGES;
   /** Whether nothing was unread at some time since the room was opened. A message seen on arrival then needs no line. */
   #hasCaughtUp = false;
   /** @type {Map<string, MatrixEvent>} the messages after #readIndex that were readable on the screen */
@@ -122,10 +124,15 @@ export class UnreadTracker {
       notifyChange();
     }
     const isAtEnd = isTimeline && !timeline.anchor && !timeline.edges.f && visibleEvents.every(isReadable);
-    const hasSeenBothEnds = !this.#hasAllMessages && isAtEnd && (!first || first !== firstUnseen);
-    if (!firstUnseen && (this.#hasAllMessages || this.#hasSeenCount())) {
+    const isLong = !this.#hasAllMessages || this.#messages.length > MAX_TRACKED_MESSAGES;
+    const hasSeenBothEnds = isLong && isAtEnd && (!first || first !== firstUnseen);
+    if (!firstUnseen && this.#hasAllMessages) {
       this.#queueReceipt("m.read", this.lastArrival);
-      this.#hasAllMessages = true;
+    } else if (!firstUnseen && this.#seenEventsById.size >= this.#listLimit && this.#hasSeenCount()) {
+      // Push rules can lower the count, so only a longer list shows whether all messages were on the screen.
+      this.#listLimit = 2 * this.#seenEventsById.size;
+      this.markStale();
+      notifyChange();
     } else if (hasSeenBothEnds) {
       this.markAllRead();
     } else if (this.isBlocked) {
@@ -208,6 +215,7 @@ export class UnreadTracker {
   #queueReceipt(type, { eventId, index }) {
     if (this.#pendingReceipts.at(-1)?.type === type) this.#pendingReceipts.pop();
     this.#pendingReceipts.push({ type, eventId });
+    this.#listLimit = MAX_TRACKED_MESSAGES;
     this.#dropMessages(index);
     notifyChange();
   }
@@ -216,7 +224,7 @@ export class UnreadTracker {
   #addMessage(event) {
     const isInOrder = event.origin_server_ts > (this.#messages.at(-1)?.origin_server_ts ?? 0);
     if (!isInOrder || this.#listTask.isRunning) this.markStale();
-    this.#hasAllMessages &&= this.#messages.length < MAX_TRACKED_MESSAGES;
+    this.#hasAllMessages &&= this.#messages.length < this.#listLimit;
     if (this.#hasAllMessages) this.#messages.push(event);
   }
 
@@ -232,7 +240,7 @@ export class UnreadTracker {
     const roomId = this.#room.id;
     const { lastArrival } = this;
     const range = await callApi("GET", encodePath`/_weft/client/v1/rooms/${roomId}/unread`);
-    const { messages, isComplete } = await fetchFirstMessages(roomId, range.from);
+    const { messages, isComplete } = await fetchFirstMessages(roomId, range.from, this.#listLimit);
     const isLatest = lastArrival === this.lastArrival || range.last_arrival_index > this.lastArrival.index;
     if (range.last_event_id && isLatest) {
       this.lastArrival = { eventId: range.last_event_id, index: range.last_arrival_index };
@@ -267,20 +275,21 @@ function countOriginals(events) {
 }
 
 /**
- * Returns up to MAX_TRACKED_MESSAGES messages of other users from `token` on, and whether there are no more. It skips
+ * Returns up to `limit` messages of other users from `token` on, and whether there are no more. It skips
  * redacted ones, which are not unread.
  * @param {string} roomId
  * @param {string} token
+ * @param {number} limit
  */
-async function fetchFirstMessages(roomId, token) {
-  const path = encodePath`/rooms/${roomId}/messages?dir=f&limit=${MAX_TRACKED_MESSAGES}&filter=${FILTER}`;
+async function fetchFirstMessages(roomId, token, limit) {
+  const path = encodePath`/rooms/${roomId}/messages?dir=f&limit=${limit}&filter=${FILTER}`;
   /** @type {MatrixEvent[]} */
   const messages = [];
-  for (let from = token; from && messages.length < MAX_TRACKED_MESSAGES; ) {
+  for (let from = token; from && messages.length < limit; ) {
     /** @type {{chunk: MatrixEvent[], end?: string}} */
     const page = await callApi("GET", path + encodePath`&from=${from}`);
     messages.push(...page.chunk.filter((event) => !isRedacted(event)));
     from = page.end ?? "";
   }
-  return { messages: messages.slice(0, MAX_TRACKED_MESSAGES), isComplete: messages.length < MAX_TRACKED_MESSAGES };
+  return { messages: messages.slice(0, limit), isComplete: messages.length < limit };
 }

@@ -233,7 +233,7 @@ public final class MediaService {
         context.rights().setForgottenCheck(check);
     }
 
-    /** Sets the test of whether its first user uploads files on behalf of its second, as the sender of a service does. */
+    /** Sets the test of whether its first user uploads files on behalf of its second, as the users of one service do. */
     public void setUploaderCheck(BiPredicate<String, String> check) {
         context.rights().setUploaderCheck(check);
     }

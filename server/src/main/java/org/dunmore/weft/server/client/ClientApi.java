@@ -119,6 +119,7 @@ public final class ClientApi {
                 accountData,
                 stream,
                 room -> getTimeline().getView(room),
+                room -> getTimeline().getMessageIndex(room),
                 room -> getTimeline().handleReceipt(room));
         filters.addRoutes(routes);
         accountData.addRoutes(routes);

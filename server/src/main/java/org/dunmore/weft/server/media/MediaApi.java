@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.media;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -75,9 +76,10 @@ public final class MediaApi implements AutoCloseable {
         store = new MediaStore(directory, context.config().media(), ledger, fileWorker, damageReporter);
         service = node.startMedia(store, views, driver::measureRoundTripMillis);
         service.setUploaderCheck((uploader, userId) -> context.config().client().applicationServices().stream()
-                .anyMatch(application -> uploader.equals(application.getSenderId(context.serverName()))
-                        && application.ownsUser(userId, context.serverName())
-                        && application.users().reservesId(userId)));
+                .anyMatch(application -> Stream.of(uploader, userId)
+                        .allMatch(accountId -> accountId.equals(application.getSenderId(context.serverName()))
+                                || (application.ownsUser(accountId, context.serverName())
+                                        && application.users().reservesId(accountId)))));
         uploads = new Uploads(context, directory, ledger, uploadWorker);
         service.setRecoveryCheck(id -> !uploads.isUploadedSinceStart(id) && mayLackCitations(), this::isCatchingUp);
         thumbnails = new Thumbnails(store, thumbnailWorker);

@@ -234,6 +234,60 @@ class RemoteReceiptTest extends FederationFixture {
         waitUntil(() -> countReaders(eventId) == 0);
     }
 
+    @Test
+    void gapsOfALargeRoomArePublishedWhenItIsSmallEnoughForNames() throws Exception {
+        List<JsonClient> members = joinLargeGroup();
+        List<String> eventIds = IntStream.range(0, 6)
+                .mapToObj(index -> sendMessage(carol, Map.of("body", "order" + index)))
+                .toList();
+        awaitEqualRooms();
+        for (int index = 0; index < eventIds.size(); index++) {
+            sendArrivalReceipt(index % 2 == 0 ? "m.read.private" : "m.read", eventIds.get(index));
+        }
+
+        members.subList(0, 5).forEach(member -> member.post("/rooms/" + roomId + "/leave", Map.of()));
+
+        waitUntil(() -> !getReaders(eventIds.getLast()).path("user_ids").isEmpty());
+        assertThat(eventIds.stream().map(this::countReaders)).containsExactly(0, 0, 0, 1, 0, 1);
+    }
+
+    @Test
+    void messageThatOnlyAnOwnMessageHasMarkedAsReadHasNoReader() throws Exception {
+        String firstId = sendMessage(carol, Map.of("body", "first"));
+        String skippedId = sendMessage(carol, Map.of("body", "skipped"));
+        awaitEqualRooms();
+        sendArrivalReceipt("m.read", firstId);
+        sendMessage(bob, Map.of("body", "own"));
+        awaitEqualRooms();
+        String lastId = sendMessage(carol, Map.of("body", "last"));
+        awaitEqualRooms();
+
+        sendArrivalReceipt("m.read", lastId);
+
+        waitUntil(() -> countReaders(lastId) == 1);
+        assertThat(Stream.of(firstId, skippedId).map(this::countReaders)).containsExactly(1, 0);
+    }
+
+    @Test
+    void dismissedReplyBeforeAReceiptForTheMainTimelineHasNoReader() throws Exception {
+        String rootId = sendMessage(carol, Map.of("body", "root"));
+        Map<String, String> relation = Map.of("rel_type", "m.thread", "event_id", rootId);
+        String readReplyId = sendMessage(carol, Map.of("body", "read", "m.relates_to", relation));
+        String skippedReplyId = sendMessage(carol, Map.of("body", "skipped", "m.relates_to", relation));
+        String mainId = sendMessage(carol, Map.of("body", "main"));
+        String lastId = sendMessage(carol, Map.of("body", "last"));
+        awaitEqualRooms();
+        bob.post("/rooms/" + roomId + "/receipt/m.read/" + readReplyId, Map.of("thread_id", rootId));
+        bob.post("/rooms/" + roomId + "/receipt/m.read/" + mainId, Map.of("thread_id", "main"));
+
+        sendArrivalReceipt("m.read.private", mainId);
+        sendArrivalReceipt("m.read", lastId);
+
+        waitUntil(() -> countReaders(lastId) == 1);
+        assertThat(Stream.of(rootId, readReplyId, skippedReplyId, mainId).map(this::countReaders))
+                .containsExactly(1, 1, 0, 1);
+    }
+
     private List<JsonClient> joinLargeGroup() {
         List<JsonClient> readers = IntStream.range(0, ReceiptGate.MAX_NAMED_READERS)
                 .mapToObj(index -> federation.registerUser("south", "reader" + index))

@@ -11,6 +11,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files of an application service. */
 @Tag("slow")
@@ -45,11 +47,7 @@ class ServiceMediaTest extends FederationFixture {
 
     @Test
     void userOfAServiceCitesAnUploadOfItsSender() throws Exception {
-        JsonClient phone = federation.createClient(
-                "north",
-                service.post("/register", Map.of("type", "m.login.application_service", "username", "sms_Phone"))
-                        .path("access_token")
-                        .asString());
+        JsonClient phone = registerServiceUser("sms_Phone");
         TrainingRun.joinRoom(phone, roomId, "north");
         String uri = uploadFile(service, CONTENT);
 
@@ -58,5 +56,39 @@ class ServiceMediaTest extends FederationFixture {
         assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
         assertThat(downloadFile(federation.registerUser("north", "carol"), uri).statusCode())
                 .isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void redactionEndsTheRightToAnUploadOfAnotherUserOfTheService(boolean isCitedBySender) throws Exception {
+        JsonClient author = isCitedBySender ? service : registerServiceUser("sms_author");
+        TrainingRun.joinRoom(author, roomId, "north");
+        String uri = uploadFile(registerServiceUser("sms_uploader"), CONTENT);
+        String eventId = citeFile(author, roomId, uri);
+        assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
+
+        author.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
+
+        assertThat(downloadFile(alice, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void serviceIsNotTheUploaderOfAFileOfAnotherUser() throws Exception {
+        JsonClient author = registerServiceUser("sms_author");
+        TrainingRun.joinRoom(author, roomId, "north");
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, TrainingRun.createRoom(alice, "private"), uri);
+
+        citeFile(author, roomId, uri);
+
+        assertThat(downloadFile(author, uri).statusCode()).isEqualTo(404);
+    }
+
+    private JsonClient registerServiceUser(String username) {
+        return federation.createClient(
+                "north",
+                service.post("/register", Map.of("type", "m.login.application_service", "username", username))
+                        .path("access_token")
+                        .asString());
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class StatusTest {
@@ -108,6 +109,54 @@ class StatusTest {
         for (String indexes : List.of("-1", "1,,2", "9999999999", "1,".repeat(500) + "1")) {
             amal.get(path + indexes).assertError(400, "M_INVALID_PARAM");
         }
+    }
+
+    @Test
+    void lateReplyIsUnreadUntilAReceiptCoversItsThread() {
+        User bo = server.registerUser("bo");
+        bo.joinRoom(roomId);
+        String rootId = amal.sendText(roomId, "root").getString("event_id");
+        server.eventClockOffsetMillis = -10_000;
+        String replyId = sendReply(rootId);
+        String lastId = amal.sendText(roomId, "last").getString("event_id");
+        String receiptPath = "/rooms/" + roomId + "/receipt/m.read/";
+        String badgesPath = "/_weft/client/v1/badges?rooms=" + roomId;
+
+        bo.post(receiptPath + lastId, "{'thread_id':'main'}").assertOk();
+        bo.get(badgesPath)
+                .assertBody("{'rooms':{'" + roomId + "':{'server_count':1,'unreachable_count':0,'late_count':1}}}");
+
+        bo.post(receiptPath + replyId, "{'thread_id':'" + rootId + "'}").assertOk();
+        bo.get(badgesPath).assertBody("{'rooms':{}}");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the search for replies ends after 2,048 events", withExceptions = AssertionError.class)
+    void unreadRangeHasAReplyFarBeforeAReceiptForTheMainTimeline() {
+        User bo = server.registerUser("bo");
+        bo.joinRoom(roomId);
+        String replyId = sendReply(amal.sendText(roomId, "root").getString("event_id"));
+        String lastId = replyId;
+        for (int index = 0; index < 2048; index++) {
+            lastId = amal.sendText(roomId, "main" + index).getString("event_id");
+        }
+        bo.post("/rooms/" + roomId + "/receipt/m.read/" + lastId, "{'thread_id':'main'}")
+                .assertOk();
+
+        String token = bo.get(prefix + "/unread").getString("from");
+
+        assertThat(bo.get("/rooms/" + roomId + "/messages?dir=f&from=" + token)
+                        .assertOk()
+                        .toString())
+                .contains(replyId);
+    }
+
+    private String sendReply(String rootId) {
+        return amal.put(
+                        "/rooms/" + roomId + "/send/m.room.message/reply",
+                        "{'msgtype':'m.text','body':'reply','m.relates_to':{'rel_type':'m.thread','event_id':'%s'}}"
+                                .formatted(rootId))
+                .getString("event_id");
     }
 
     @Test

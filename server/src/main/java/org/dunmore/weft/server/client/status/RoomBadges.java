@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.status;
 
+import org.dunmore.weft.server.client.unread.UnreadScanner;
 import java.util.Set;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -65,10 +66,10 @@ final class RoomBadges {
     }
 
     private long countLateMessages(Room room, String userId) {
-        int readPosition = receipts.getReadMarkers(userId, room, 0).stream()
-                .filter(marker -> marker.threadRoot() < 0)
-                .mapToInt(ReadMarker::position)
-                .reduce(StatusEndpoints.findJoinPosition(room, userId), Math::max);
+        UnreadScanner scanner = receipts.createUnreadScanner(userId, room);
+        int readPosition = Math.max(
+                scanner.findMarkerPosition(ReadMarker.UNTHREADED), StatusEndpoints.findJoinPosition(room, userId));
+        int mainPosition = scanner.findMarkerPosition(ReadMarker.MAIN_TIMELINE);
         // Reactions and redactions are among the listed events, so more are listed than counted.
         return lateArrivals
                 .listMessages(room, readPosition + 1, room.getLength(), 2 * MAX_LATE_COUNT)
@@ -77,6 +78,7 @@ final class RoomBadges {
                 .map(LateArrivals.LateMessage::event)
                 .filter(event -> MESSAGE_TYPES.contains(event.getType())
                         && !event.getSender().equals(userId)
+                        && (event.getPosition() > mainPosition || scanner.isUnreadReply(event.getPosition()))
                         && timeline.getView(room).getAccess(userId).canSee(event.getPosition()))
                 .limit(MAX_LATE_COUNT)
                 .count();

@@ -2,9 +2,6 @@ package org.dunmore.weft.server.client.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.server.client.history.HistoryToken;
@@ -13,14 +10,11 @@ import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.render.ReadMarker;
 import org.dunmore.weft.server.client.render.RenderedEvent;
 import org.dunmore.weft.server.client.render.RoomReader;
-import org.dunmore.weft.server.client.unread.MessageIndex;
+import org.dunmore.weft.server.client.unread.UnreadScanner;
 import org.jspecify.annotations.Nullable;
 
 /** One device's view of one room, for endpoints outside this package. It is valid within one task of the event loop. */
 public final class TimelineAccess {
-    /** Beyond this many events, the user's last message is not found, and the unread range starts earlier. */
-    private static final int MAX_SCANNED_EVENTS = 2048;
-
     private final SyncRegistry registry;
     private final RoomReader reader;
 
@@ -40,36 +34,25 @@ public final class TimelineAccess {
         return new String(output.getBytes().toByteArray(), UTF_8);
     }
 
-    /** Returns the token from which /messages reads forward what arrived after the user's receipt, join and message. */
+    /**
+     * Returns the token from which /messages reads forward what arrived after the user's receipt, join and message. It starts
+     * earlier at an unread reply in a thread, which neither a receipt for the main timeline nor a message there covers.
+     */
     public String createUnreadToken() {
-        int readPosition =
-                reader.services().userData().getReadMarkers(reader.viewer().userId(), reader.getRoom(), 0).stream()
-                        .filter(marker -> marker.threadRoot() < 0)
-                        .mapToInt(ReadMarker::position)
-                        .max()
-                        .orElse(-1);
+        UnreadScanner scanner = new UnreadScanner(
+                reader.view(),
+                registry.getRoom(reader.getRoom().getNumber()).messages(),
+                reader.viewer().userId(),
+                reader.services().userData().getReadMarkers(reader.viewer().userId(), reader.getRoom(), 0));
         StateEvent join = reader.access().findLatestJoin();
-        readPosition =
-                Math.max(readPosition, join == null ? -1 : Memberships.findUnreadStartPosition(reader.view(), join));
-        return HistoryToken.fromLogPosition(findLastOwnMessage(readPosition) + 1)
+        int unthreadedPosition = Math.max(
+                scanner.findMarkerPosition(ReadMarker.UNTHREADED),
+                join == null ? -1 : Memberships.findUnreadStartPosition(reader.view(), join));
+        int mainPosition = scanner.findLastOwnMessage(
+                Math.max(unthreadedPosition, scanner.findMarkerPosition(ReadMarker.MAIN_TIMELINE)));
+        return HistoryToken.fromLogPosition(scanner.streamUnreadReplies(unthreadedPosition, mainPosition)
+                        .min()
+                        .orElse(mainPosition + 1))
                 .formatToken(reader);
-    }
-
-    /** Returns the position up to which the user's last message of the main timeline marks the log as read, and at least {@code readPosition}. */
-    private int findLastOwnMessage(int readPosition) {
-        Room room = reader.getRoom();
-        MessageIndex messages = registry.getRoom(room.getNumber()).messages();
-        int minPosition = Math.max(readPosition + 1, room.getLength() - MAX_SCANNED_EVENTS);
-        for (int position = room.getLength() - 1; position >= minPosition; position--) {
-            StoredEvent event = room.getEvent(position);
-            if (!event.isMerge()
-                    && event.getSender().equals(reader.viewer().userId())
-                    && event.getType().equals(EventTypes.MESSAGE)
-                    && !messages.keepsUnread(event)
-                    && messages.findThreadRoot(event, event.getLocalBody()) == ReadMarker.MAIN_TIMELINE) {
-                return Math.max(readPosition, messages.findReadPosition(event));
-            }
-        }
-        return readPosition;
     }
 }

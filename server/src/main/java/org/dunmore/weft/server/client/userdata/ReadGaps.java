@@ -24,6 +24,13 @@ final class ReadGaps {
      * @param isOpen whether the gap also has the events that are concurrent with a head
      */
     record Gap(int afterPosition, List<Integer> headPositions, boolean isOpen) {
+        ReadRange toEndRange(Room room) {
+            return new ReadRange(
+                    0,
+                    !isOpen,
+                    headPositions.stream().map(head -> room.getEvent(head).getId()).toList());
+        }
+
         boolean containsEvent(RoomView view, StoredEvent event) {
             return event.getPosition() > afterPosition
                     && headPositions.stream()
@@ -42,9 +49,7 @@ final class ReadGaps {
 
     /** Does nothing if a gap with the heads of {@code endRange} is stored. The room must hold those events. */
     void addGap(Room room, String userId, int afterPosition, ReadRange endRange) {
-        byte[] key = ReceiptImporter.createKey(Table.READ_GAPS, room, userId);
-        byte[] value = store.get(key);
-        List<Gap> gaps = new ArrayList<>(value == null ? List.of() : decodeGaps(value));
+        List<Gap> gaps = new ArrayList<>(loadUserGaps(room, userId));
         List<Integer> headPositions =
                 endRange.heads().stream().map(room::findPosition).toList();
         if (gaps.stream().anyMatch(gap -> gap.headPositions.equals(headPositions))) {
@@ -56,7 +61,7 @@ final class ReadGaps {
             gaps.set(0, new Gap(oldest.afterPosition, gaps.getFirst().headPositions, gaps.getFirst().isOpen));
         }
         store.put(
-                key,
+                ReceiptImporter.createKey(Table.READ_GAPS, room, userId),
                 new ByteWriter()
                         .writeList(
                                 gaps,
@@ -64,6 +69,12 @@ final class ReadGaps {
                                         .writeList(gap.headPositions, (head, _) -> out.writeVarint(head))
                                         .writeBoolean(gap.isOpen))
                         .toByteArray());
+    }
+
+    /** Returns the gaps of {@code userId}, oldest first. */
+    List<Gap> loadUserGaps(Room room, String userId) {
+        byte[] value = store.get(ReceiptImporter.createKey(Table.READ_GAPS, room, userId));
+        return value == null ? List.of() : decodeGaps(value);
     }
 
     /** Returns the gaps by user ID. */

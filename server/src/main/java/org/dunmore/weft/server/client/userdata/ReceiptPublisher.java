@@ -24,15 +24,17 @@ final class ReceiptPublisher {
 
     private final ServerContext context;
     private final Receipts receipts;
+    private final ReadGaps gaps;
     private final Function<Room, RoomView> views;
     private final Set<RoomId> scheduledRoomIds = new HashSet<>();
 
     /** The scheduled rooms in which a user has sent a receipt. */
     private final Set<RoomId> readRoomIds = new HashSet<>();
 
-    ReceiptPublisher(ServerContext context, Receipts receipts, Function<Room, RoomView> views) {
+    ReceiptPublisher(ServerContext context, Receipts receipts, ReadGaps gaps, Function<Room, RoomView> views) {
         this.context = context;
         this.receipts = receipts;
+        this.gaps = gaps;
         this.views = views;
         context.feed().addStateListener(this::handleStateChange);
         // A stop may have ended the timer of any count.
@@ -60,14 +62,42 @@ final class ReceiptPublisher {
     }
 
     private void publishName(Room room, String userId, List<ReadRange> newGap) {
-        ReadReceipt previous = context.gateway().getReceipts().findReceipt(room, userId);
-        Stream<ReadRange> previousGaps =
-                previous == null ? Stream.empty() : previous.ranges().stream().skip(1);
-        Stream<ReadRange> gapRanges =
-                newGap.isEmpty() ? previousGaps : Stream.concat(newGap.stream(), previousGaps.limit(1));
         findLongestPrefix(room, userId)
-                .map(prefix -> Stream.concat(Stream.of(prefix.toRange(views.apply(room))), gapRanges))
+                .map(prefix -> Stream.concat(
+                        Stream.of(prefix.toRange(views.apply(room))), streamGapRanges(room, userId, newGap)))
                 .ifPresent(ranges -> publishRanges(room, userId, ranges.toList()));
+    }
+
+    /** Returns the end and the start of the user's last gap, and the end of the one before, as far as they exist. */
+    private Stream<ReadRange> streamGapRanges(Room room, String userId, List<ReadRange> newGap) {
+        ReadReceipt previous = context.gateway().getReceipts().findReceipt(room, userId);
+        List<ReadRange> signedRanges = previous == null
+                ? List.of()
+                : previous.ranges().stream().skip(1).toList();
+        // After a data loss, the signed receipt can name a gap that is not stored yet, and events that the room lacks.
+        int signedEndPosition = signedRanges.stream()
+                .limit(1)
+                .flatMap(range -> range.heads().stream())
+                .mapToInt(room::findPosition)
+                .map(position -> position < 0 ? Integer.MAX_VALUE : position)
+                .max()
+                .orElse(-1);
+        List<ReadGaps.Gap> storedGaps = gaps.loadUserGaps(room, userId);
+        long unsignedCount = storedGaps.stream()
+                .filter(gap -> gap.headPositions().stream().anyMatch(head -> head > signedEndPosition))
+                .count();
+        if (unsignedCount <= (newGap.isEmpty() ? 0 : 1)) {
+            return newGap.isEmpty()
+                    ? signedRanges.stream()
+                    : Stream.concat(newGap.stream(), signedRanges.stream().limit(1));
+        }
+        // These gaps were stored while the room was too large for names.
+        ReadGaps.Gap last = storedGaps.getLast();
+        return Stream.concat(
+                Stream.of(
+                        last.toEndRange(room),
+                        new ReadPrefix(0, true, last.afterPosition()).toRange(views.apply(room))),
+                storedGaps.reversed().stream().skip(1).limit(1).map(gap -> gap.toEndRange(room)));
     }
 
     private void publishRanges(Room room, String subject, List<ReadRange> ranges) {

@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.client.userdata;
 
+import org.dunmore.weft.server.client.unread.UnreadScanner;
+import org.dunmore.weft.server.client.unread.MessageIndex;
+import java.util.IntSummaryStatistics;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -71,6 +74,7 @@ public final class Receipts {
     private final KeyValueStore store;
     private final JsonTable storedReceipts;
     private final Function<Room, RoomView> views;
+    private final Function<Room, MessageIndex> messageIndexes;
     private final String serverName;
     private final ReceiptPublisher publisher;
     private final ReceiptImporter importer;
@@ -83,18 +87,20 @@ public final class Receipts {
             AccountData accountData,
             Counter stream,
             Function<Room, RoomView> views,
+            Function<Room, MessageIndex> messageIndexes,
             Consumer<Room> changeListener) {
         time = context.time();
         this.rooms = rooms;
         this.accountData = accountData;
         this.stream = stream;
         this.views = views;
+        this.messageIndexes = messageIndexes;
         this.changeListener = changeListener;
         store = context.store();
         storedReceipts = new JsonTable(context.store(), Table.RECEIPTS);
         serverName = context.serverName();
-        publisher = new ReceiptPublisher(context, this, views);
         gaps = new ReadGaps(store);
+        publisher = new ReceiptPublisher(context, this, gaps, views);
         importer = new ReceiptImporter(context, this, gaps);
         importer.startImports();
         context.rooms().addDeletionListener(room -> deleteReceipts(room.getId()));
@@ -180,6 +186,10 @@ public final class Receipts {
                                 type -> Stream.ofNullable(findArchivedReceipt(room, userId, new Slot(type, threadId)))))
                 .map(Receipt::marker)
                 .toList();
+    }
+
+    public UnreadScanner createUnreadScanner(String userId, Room room) {
+        return new UnreadScanner(views.apply(room), messageIndexes.apply(room), userId, getReadMarkers(userId, room, 0));
     }
 
     public MessageReaders loadReaders(Room room) {
@@ -318,22 +328,43 @@ public final class Receipts {
     }
 
     /**
-     * Excludes from a public receipt for {@code event} what only the user's private receipt has covered. Returns the end and
-     * the start of that gap, or an empty list.
+     * Excludes from a public receipt for {@code event} what only the user's private receipt or own message has marked as read.
+     * Returns the end and the start of that gap, or an empty list.
      */
     private List<ReadRange> storeGap(Room room, String userId, StoredEvent event) {
-        Receipt dismissal =
-                getReceipts(room).byUser.getOrDefault(userId, Map.of()).get(new Slot(PRIVATE_TYPE, null));
-        int afterPosition = Math.max(0, findPublicPosition(room, userId));
-        int lastPosition = dismissal == null ? -1 : dismissal.marker().position();
-        if (lastPosition <= afterPosition || lastPosition >= event.getPosition()) {
+        UnreadScanner scanner = createUnreadScanner(userId, room);
+        int publicPosition = Math.max(0, findPublicPosition(room, userId));
+        int privatePosition = findSlotPosition(room, userId, new Slot(PRIVATE_TYPE, null));
+        int dismissedPosition = privatePosition < event.getPosition() ? privatePosition : -1;
+        int mainPosition = scanner.findLastOwnMessage(
+                Math.max(publicPosition, findSlotPosition(room, userId, new Slot(PRIVATE_TYPE, MAIN_THREAD_ID))));
+        // A public receipt for the main timeline has not covered the replies that precede it.
+        IntSummaryStatistics replies = scanner.streamUnreadReplies(
+                        findSlotPosition(room, userId, createPublicSlot(true)),
+                        Math.min(publicPosition, dismissedPosition))
+                .summaryStatistics();
+        int lastPosition = Math.max(
+                dismissedPosition > publicPosition ? dismissedPosition : replies.getMax(),
+                scanner.findLastReceivedMessage(publicPosition, Math.min(mainPosition, event.getPosition() - 1)));
+        if (lastPosition < 0) {
             return List.of();
+        }
+        int afterPosition = Math.min(publicPosition, replies.getMin() - 1);
+        // Another server may never hold an event that is not accepted.
+        while (afterPosition > 0 && !room.getEvent(afterPosition).isAccepted()) {
+            afterPosition--;
         }
         List<ReadRange> ranges = List.of(
                 new ReadPrefix(0, true, lastPosition).toGapEnd(views.apply(room)),
                 new ReadPrefix(0, true, afterPosition).toRange(views.apply(room)));
         gaps.addGap(room, userId, afterPosition, ranges.getFirst());
         return ranges;
+    }
+
+    /** Returns the last position that the user's receipt in {@code slot} covers, or -1. */
+    private int findSlotPosition(Room room, String userId, Slot slot) {
+        Receipt receipt = getReceipts(room).byUser.getOrDefault(userId, Map.of()).get(slot);
+        return receipt == null ? -1 : receipt.marker().position();
     }
 
     /** Returns false if the room still lacks an event that the receipt names. */
