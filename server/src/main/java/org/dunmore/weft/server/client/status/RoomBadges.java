@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.status;
 
-import org.dunmore.weft.server.client.unread.UnreadScanner;
 import java.util.Set;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -10,6 +9,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.render.ReadMarker;
 import org.dunmore.weft.server.client.sync.TimelineApi;
+import org.dunmore.weft.server.client.unread.UnreadScanner;
 import org.dunmore.weft.server.client.userdata.Receipts;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;

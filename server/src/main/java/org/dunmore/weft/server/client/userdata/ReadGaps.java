@@ -28,7 +28,9 @@ final class ReadGaps {
             return new ReadRange(
                     0,
                     !isOpen,
-                    headPositions.stream().map(head -> room.getEvent(head).getId()).toList());
+                    headPositions.stream()
+                            .map(head -> room.getEvent(head).getId())
+                            .toList());
         }
 
         boolean containsEvent(RoomView view, StoredEvent event) {

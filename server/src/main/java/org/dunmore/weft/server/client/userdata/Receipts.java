@@ -1,10 +1,8 @@
 package org.dunmore.weft.server.client.userdata;
 
-import org.dunmore.weft.server.client.unread.UnreadScanner;
-import org.dunmore.weft.server.client.unread.MessageIndex;
-import java.util.IntSummaryStatistics;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +37,8 @@ import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.render.ReadMarker;
 import org.dunmore.weft.server.client.room.RoomAccess;
+import org.dunmore.weft.server.client.unread.MessageIndex;
+import org.dunmore.weft.server.client.unread.UnreadScanner;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -189,7 +189,8 @@ public final class Receipts {
     }
 
     public UnreadScanner createUnreadScanner(String userId, Room room) {
-        return new UnreadScanner(views.apply(room), messageIndexes.apply(room), userId, getReadMarkers(userId, room, 0));
+        return new UnreadScanner(
+                views.apply(room), messageIndexes.apply(room), userId, getReadMarkers(userId, room, 0));
     }
 
     public MessageReaders loadReaders(Room room) {
@@ -363,7 +364,8 @@ public final class Receipts {
 
     /** Returns the last position that the user's receipt in {@code slot} covers, or -1. */
     private int findSlotPosition(Room room, String userId, Slot slot) {
-        Receipt receipt = getReceipts(room).byUser.getOrDefault(userId, Map.of()).get(slot);
+        Receipt receipt =
+                getReceipts(room).byUser.getOrDefault(userId, Map.of()).get(slot);
         return receipt == null ? -1 : receipt.marker().position();
     }
 
