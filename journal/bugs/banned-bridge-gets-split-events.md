@@ -5,4 +5,4 @@
 - **Cause.** `EventSelector` accepted each event whose own state had a joined user of the service, wherever the event was in the log.
 - **Fix.** That join no longer counts if the user's last member event to arrive before the event is no join, and the sender did not know of it.
 - **Test.** `ApplicationServiceTest.serviceGetsNoEventOfASplitThatArrivesAfterTheRemovalOfItsUser`.
-- **Cost.** If a ban loses its merge, and the user leaves before a lagging service has caught up, the service misses the events that were concurrent with that ban and arrived after it.
+- **Cost.** It caused [two losses](bridge-guesses-membership-at-arrival.md), of which one remains.

@@ -6,3 +6,4 @@
 - **Fix.** A small room's stored counts are not read. A first attempt published an empty count, but a small room accepts no receipt whose subject is a server.
 - **Test.** `RemoteReceiptTest.countEndsWhenTheRoomIsSmallEnoughForNames`.
 - **Cost.** When a room shrinks, its counts are lower until the names have arrived.
+- **Open (CLIENT-61).** The tester of the fix showed that the stored count returns if the room grows again, until its server sends a new one. Deleting it would lose a count that is still right, because its server repeats no unchanged count. `roomThatGrowsAgainInASplitCountsNoReaderWhoHasLeft` is expected to fail.

@@ -223,6 +223,28 @@ class RemoteReceiptTest extends FederationFixture {
 
     @Test
     void countEndsWhenTheRoomIsSmallEnoughForNames() throws Exception {
+        assertThat(getReaders(sendMessageWhoseReadersLeave()).path("count").asInt(0))
+                .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a small room ignores the stored counts, but keeps them",
+            withExceptions = AssertionError.class)
+    void roomThatGrowsAgainInASplitCountsNoReaderWhoHasLeft() throws Exception {
+        String eventId = sendMessageWhoseReadersLeave();
+        awaitEqualRooms();
+        federation.stopServer("south");
+
+        IntStream.range(0, 5)
+                .forEach(index ->
+                        TrainingRun.joinRoom(federation.registerUser("north", "guest" + index), roomId, "north"));
+
+        assertThat(countReaders(eventId)).isZero();
+    }
+
+    /** The room is large while five users read the message, and small once they have left. */
+    private String sendMessageWhoseReadersLeave() throws Exception {
         List<JsonClient> readers = joinLargeGroup().subList(0, 5);
         String eventId = sendMessage(carol, Map.of("body", "order"));
         awaitEqualRooms();
@@ -232,6 +254,7 @@ class RemoteReceiptTest extends FederationFixture {
         readers.forEach(reader -> reader.post("/rooms/" + roomId + "/leave", Map.of()));
 
         waitUntil(() -> countReaders(eventId) == 0);
+        return eventId;
     }
 
     @Test

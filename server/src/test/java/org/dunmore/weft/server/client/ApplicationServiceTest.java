@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class ApplicationServiceTest {
@@ -556,6 +557,75 @@ class ApplicationServiceTest {
     }
 
     @Test
+    void serviceGetsNoEventOfAThirdSideAfterAMergeHasCanceledTheJoin() throws InterruptedException {
+        ApiFixture thirdServer = new ApiFixture("c.test");
+        User dee = thirdServer.registerUser("dee");
+        joinRemoteUser();
+        thirdServer.pullFrom(server, roomId);
+        dee.joinRoom(roomId).assertOk();
+        server.pullFrom(thirdServer, roomId);
+        promoteRemoteUserAfterLeave();
+        cy.put("/rooms/" + roomId + "/state/m.room.join_rules", "{'join_rule':'invite'}")
+                .assertOk();
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        thirdServer.pullFrom(server, roomId);
+        takeTextsUntil(amal, "split");
+
+        server.pullFrom(remoteServer, roomId);
+        dee.sendText(roomId, "third side").assertOk();
+        server.pullFrom(thirdServer, roomId);
+        registerUser("sms_2").assertOk();
+        amal.post("/rooms/" + roomId + "/invite", "{'user_id':'@sms_2:a.test'}").assertOk();
+        bridge.post("/join/" + roomId + "?user_id=@sms_2:a.test", "{}").assertOk();
+
+        assertThat(takeTextsUntil(amal, "last")).doesNotContain("third side");
+    }
+
+    @Test
+    void laggingServiceGetsTheMessagesThatFollowAnInviteWhichLostItsMerge() throws InterruptedException {
+        joinRemoteUser();
+        promoteRemoteUserAfterLeave();
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        takeTextsUntil(amal, "split");
+        openTransaction(amal, "outage");
+        cy.post("/rooms/" + roomId + "/invite", "{'user_id':'" + PHONE_ID + "'}")
+                .assertOk();
+        cy.sendText(roomId, "other side").assertOk();
+        server.pullFrom(remoteServer, roomId);
+        registerUser("sms_2").assertOk();
+        bridge.post("/join/" + roomId + "?user_id=@sms_2:a.test", "{}").assertOk();
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        serviceStatus = 200;
+
+        assertThat(takeTextsUntil(amal, "last")).contains("other side");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the order of arrival is that of the log that has returned",
+            withExceptions = AssertionError.class)
+    void restoreGivesAServiceNoEventThatArrivedAfterTheBanOfItsUser() throws InterruptedException {
+        joinRemoteUser();
+        registerUser("sms_2").assertOk();
+        takeTextsUntil(amal, "split");
+        ApiFixture restored = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, server.store)))
+                .join();
+        amal.post("/rooms/" + roomId + "/ban", "{'user_id':'" + PHONE_ID + "'}").assertOk();
+        cy.sendText(roomId, "after the ban").assertOk();
+        server.pullFrom(remoteServer, roomId);
+        bridge.post("/join/" + roomId + "?user_id=@sms_2:a.test", "{}").assertOk();
+        takeTextsUntil(amal, "healed");
+        remoteServer.pullFrom(server, roomId);
+        ApiFixture.runOnLoop(() -> server.storageAvailable = false);
+
+        registerService(restored, "sms");
+        restored.pullFrom(remoteServer, roomId);
+
+        assertThat(takeTextsUntil("healed")).doesNotContain("after the ban");
+    }
+
+    @Test
     void backlogOutlastsARestartAfterAMergeHasCanceledTheJoin() throws InterruptedException {
         String otherId = cy.createRoom("{'preset':'public_chat'}");
         server.pullFrom(remoteServer, otherId);
@@ -786,6 +856,14 @@ class ApplicationServiceTest {
         assertThat(takeAcceptedAttempt().events)
                 .extracting(event -> event.get("room_id").stringValue())
                 .containsExactly(otherId);
+    }
+
+    /** Both servers then have a room without a user of the service, which cy may moderate. */
+    private void promoteRemoteUserAfterLeave() {
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        amal.put("/rooms/" + roomId + "/state/m.room.power_levels", "{'users':{'" + cy.id + "':100}}")
+                .assertOk();
+        remoteServer.pullFrom(server, roomId);
     }
 
     private void joinRemoteUser() {

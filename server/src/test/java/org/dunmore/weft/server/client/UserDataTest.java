@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Data that one request stores and {@code /sync} returns. */
@@ -238,6 +241,18 @@ class UserDataTest {
         server.restartServer();
         amal.put(userPath + roomPath + "/tags/m.favourite", "{}").assertError(413, "M_TOO_LARGE");
         amal.put(userPath + "/account_data/type0", "{'dark':true}").assertOk();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "m.direct has the limit of 32 KiB of any other event",
+            withExceptions = AssertionError.class)
+    void thousandDirectChatsAreRecorded() {
+        String content = IntStream.range(0, 1000)
+                .mapToObj(index -> "'@sms_" + index + ":a.test':['" + roomId + "']")
+                .collect(Collectors.joining(",", "{", "}"));
+
+        amal.put(userPath + "/account_data/m.direct", content).assertOk();
     }
 
     @Test

@@ -62,7 +62,10 @@ final class EventSelector {
         /** The number of the room's state events that have been read. */
         int eventCount;
 
-        /** The positions of these users' member events, in ascending order. */
+        /** The power events since the first of these users' member events. */
+        final List<StateEvent> powerEvents;
+
+        /** The positions of both kinds of event, in ascending order. */
         final IntList eventPositions = new IntArrayList(0);
 
         int lastEventPosition;
@@ -71,6 +74,7 @@ final class EventSelector {
 
         Members(Room room) {
             predecessorId = RoomMoves.findPredecessorId(room);
+            powerEvents = room.getStateGraph().createEventList();
         }
     }
 
@@ -131,14 +135,15 @@ final class EventSelector {
         }
         RoomView view = views.apply(room);
         IntPredicate isReadable = createReaderTest(view, members);
-        // The result depends only on the state before the event, and on the member events that arrived before it.
+        // The result depends only on the state before the event, and on the member and power events that arrived before
+        // it.
         Map<IntIntPair, Boolean> joinResults = new HashMap<>();
         Predicate<StoredEvent> isFollowed = event -> (aliasTest != null && aliasTest.test(event))
                 || joinResults.computeIfAbsent(
                         IntIntPair.of(
                                 event.getFrontierBefore(),
                                 Collections.binarySearch(members.eventPositions, event.getPosition())),
-                        _ -> hasJoinedUser(view, event, members.userIds));
+                        _ -> hasJoinedUser(view, event, members));
         // An edit repeats the text of its original.
         return (event, body) -> ownsUser(body.sender())
                 || (body.type().equals(EventTypes.MEMBER) && ownsUser(Objects.requireNonNullElse(body.stateKey(), "")))
@@ -245,9 +250,6 @@ final class EventSelector {
                                             % 2
                                     == 1;
                             // The member event that ends a join in the log may have lost its merge.
-                            if (!wasJoined && state.getMembership(userId) != Membership.JOIN) {
-                                return false;
-                            }
                             ReadAccess access = accessByUser.computeIfAbsent(
                                     userId, _ -> view.getAccess(userId).extendToLogPrefix());
                             StateEvent join = access.findLatestJoin();
@@ -259,15 +261,16 @@ final class EventSelector {
     }
 
     /** Covers the memberships that have ended while the service was down. */
-    private static boolean hasJoinedUser(RoomView view, StoredEvent event, SequencedSet<String> userIds) {
-        for (String userId : userIds) {
+    private static boolean hasJoinedUser(RoomView view, StoredEvent event, Members members) {
+        for (String userId : members.userIds) {
             StateEvent member =
                     view.getRoom().getStateGraph().getStateEvent(event.getFrontierBefore(), EventTypes.MEMBER, userId);
             if (member != null
                     && member.getMembership() == Membership.JOIN
-                    && !followsConcurrentRemoval(view, event, userId)) {
+                    && !followsConcurrentRemoval(view, event, userId)
+                    && !mayFollowCancellation(view.getRoom(), event, member, members.powerEvents)) {
                 // The next frontier most likely has the same user.
-                userIds.addFirst(userId);
+                members.userIds.addFirst(userId);
                 return true;
             }
         }
@@ -283,6 +286,20 @@ final class EventSelector {
                 .filter(member -> member.getMembership() != Membership.JOIN
                         && !view.isInPast(room.getEvent(member.getPosition()), event.getPosition()))
                 .isPresent();
+    }
+
+    /** Returns whether a merge has dropped {@code join}, and a possible cause arrived before {@code event}, unknown to its sender. */
+    private static boolean mayFollowCancellation(
+            Room room, StoredEvent event, StateEvent join, List<StateEvent> powerEvents) {
+        StateGraph graph = room.getStateGraph();
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, join.getStateKey());
+        boolean isDropped =
+                member == null || !join.equals(member.skipInLineage(later -> later.getPosition() > join.getPosition()));
+        return isDropped
+                && powerEvents.stream()
+                        .takeWhile(power -> power.getPosition() < event.getPosition())
+                        .anyMatch(power -> !graph.includesEvent(power.getFrontierBefore(), join)
+                                && !graph.includesEvent(event.getFrontierBefore(), power));
     }
 
     private Members updateMembers(Room room) {
@@ -302,6 +319,9 @@ final class EventSelector {
                                     : event.getPosition());
                     members.joinBoundsByUser.put(event.getStateKey(), bounds);
                 }
+            } else if (event.isPowerEvent() && !members.userIds.isEmpty()) {
+                members.powerEvents.add(event);
+                members.eventPositions.add(event.getPosition());
             }
         }
         return members;
