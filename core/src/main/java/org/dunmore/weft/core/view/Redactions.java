@@ -116,9 +116,9 @@ public final class Redactions {
                 && store.get(startKey(room, targetId).toByteArray()) != null;
     }
 
-    /** Returns whether a redaction of {@code target} takes effect or is suppressed. */
+    /** Returns whether a redaction of {@code target}, or of a duplicate, takes effect or is suppressed. */
     static boolean hasValidRedaction(KeyValueStore store, Room room, StoredEvent target) {
-        return scanPositions(store, startKey(room, target.getId()).toByteArray())
+        return listPositions(store, room, Replacements.createReader(store, room), target)
                 .intStream()
                 .anyMatch(position -> isValid(room, room.getEvent(position), target));
     }
@@ -130,6 +130,11 @@ public final class Redactions {
 
     /** Returns the positions of the redactions that name {@code target}, or an event that it replaces. A state original can be current, so its copies count too. */
     public IntList listPositions(StoredEvent target) {
+        return listPositions(store, room, replacements, target);
+    }
+
+    private static IntList listPositions(
+            KeyValueStore store, Room room, Replacements replacements, StoredEvent target) {
         IntList positions = scanPositions(store, startKey(room, target.getId()).toByteArray());
         replacements
                 .listOriginalIds(target)

@@ -39,6 +39,13 @@ public final class Replacements {
         this.room = room;
     }
 
+    /** Returns a reader for callers without a {@link RoomView}. It looks up each ID in {@code store}. */
+    static Replacements createReader(KeyValueStore store, Room room) {
+        Replacements reader = new Replacements(store, room);
+        reader.hasRows = true;
+        return reader;
+    }
+
     /** Call it at the start for each {@code key} of the room's table, whose event ID ends at {@code idEndIndex}. If the scan stops early, a row can follow. */
     void inspectKey(byte[] key, int idEndIndex, boolean stopsScan) {
         hasRows |= stopsScan || (key.length > idEndIndex && ByteReader.getInt(key, idEndIndex) < 0);
@@ -65,19 +72,22 @@ public final class Replacements {
         }
     }
 
-    /** Returns whether the server of {@code origin} has stated a replacement that follows the state event {@code originalId}. */
-    public boolean isMerged(EventId originalId, ServerCertificate origin) {
-        return findLink(originalId, MERGED_ROW, origin) != null;
+    /** Returns whether any key of {@code serverName} has stated a replacement that follows the state event {@code originalId}. */
+    public boolean isMerged(EventId originalId, String serverName) {
+        return hasLink(originalId, MERGED_ROW, serverName);
     }
 
-    /** Returns whether the server of {@code origin} has stated a replacement of {@code originalId}. */
-    public boolean isRecorded(EventId originalId, ServerCertificate origin) {
-        return findLink(originalId, COPY_ROW, origin) != null;
+    /** Returns whether any key of {@code serverName} has stated a replacement of {@code originalId}. A further one has no effect. */
+    public boolean isRecorded(EventId originalId, String serverName) {
+        return hasLink(originalId, COPY_ROW, serverName);
     }
 
     /** Returns whether {@code event} is a message that its origin has replaced. */
     boolean isReplaced(StoredEvent event) {
-        return hasRows && isRedactable(event) && !event.isState() && isRecorded(event.getId(), getCertificate(event));
+        return hasRows
+                && isRedactable(event)
+                && !event.isState()
+                && findLink(event.getId(), COPY_ROW, getCertificate(event)) != null;
     }
 
     /** Returns whether any server has stated a replacement of {@code originalId}. */
@@ -134,15 +144,20 @@ public final class Replacements {
     }
 
     private void addLink(StoredEvent erasureEvent, EventId id, int rowKind, EventId linkedId) {
-        ByteWriter key = startKey(id, rowKind, getCertificate(erasureEvent));
-        if (store.listKeys(key.toByteArray()).isEmpty()) {
+        String serverName = getCertificate(erasureEvent).name();
+        if (!hasLink(id, rowKind, serverName)) {
+            ByteWriter key = startKey(id, rowKind, serverName);
             linkedId.write(key.writeInt(erasureEvent.getOriginIndex()));
             store.put(key.toByteArray(), new byte[0]);
         }
     }
 
+    private boolean hasLink(EventId id, int rowKind, String serverName) {
+        return !store.listKeys(startKey(id, rowKind, serverName).toByteArray()).isEmpty();
+    }
+
     private @Nullable EventId findLink(EventId id, int rowKind, ServerCertificate origin) {
-        byte[] prefix = startKey(id, rowKind, origin).toByteArray();
+        byte[] prefix = startKey(id, rowKind, origin.name()).toByteArray();
         for (byte[] key : store.listKeys(prefix)) {
             ByteReader reader = new ByteReader(key, prefix.length, key.length);
             if (ErasureProof.maySign(
@@ -153,8 +168,8 @@ public final class Replacements {
         return null;
     }
 
-    private ByteWriter startKey(EventId id, int rowKind, ServerCertificate origin) {
-        return Redactions.startKey(room, id).writeInt(rowKind).writeString(origin.name());
+    private ByteWriter startKey(EventId id, int rowKind, String serverName) {
+        return Redactions.startKey(room, id).writeInt(rowKind).writeString(serverName);
     }
 
     private ServerCertificate getCertificate(StoredEvent event) {

@@ -121,9 +121,8 @@ final class ReissueReview {
                     context,
                     room,
                     ids.stream()
-                            .filter(id -> !replacements.isRecorded(
-                                            id, context.identity().certificate())
-                                    && !isHeldStateEvent(id))
+                            .filter(id ->
+                                    !replacements.isRecorded(id, context.getServerName()) && !isHeldStateEvent(id))
                             .toList());
             lastId = ids.isEmpty() ? null : ids.getLast();
             return true;
@@ -134,8 +133,7 @@ final class ReissueReview {
             List<StateEvent> originals = listStateOriginals();
             originals.forEach(this::eraseIfCopyIsErased);
             List<StateEvent> unrepairedOriginals = originals.stream()
-                    .filter(original -> !replacements.isMerged(
-                            original.getId(), context.identity().certificate()))
+                    .filter(original -> !replacements.isMerged(original.getId(), context.getServerName()))
                     .toList();
             if (!unrepairedOriginals.isEmpty()) {
                 SupersededState.repairRoom(context, views.apply(room), unrepairedOriginals);

@@ -21,6 +21,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.Replacement;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomServers;
@@ -110,6 +111,7 @@ final class InviteIndexer {
             EventId targetId = indexers.containsKey(room.getId()) ? Contents.findRedactedId(event.getBody()) : null;
             recordRedaction(room, targetId == null ? -1 : room.findPosition(targetId));
         });
+        context.rooms().addTypeListener(EventTypes.ERASURE, this::recordReplacements);
         context.rooms().addErasureListener((room, position, _) -> recordRedaction(room, position));
         context.rooms().addAppendListener(room -> {
             RoomIndexer indexer = indexers.get(room.getId());
@@ -174,6 +176,15 @@ final class InviteIndexer {
         RoomIndexer indexer = indexers.get(room.getId());
         if (indexer != null && isLocal(event.getSender())) {
             scheduleRoom(indexer, 0);
+        }
+    }
+
+    /** A replacement extends a stored redaction to a duplicate, which reports may have carried. */
+    private void recordReplacements(Room room, StoredEvent erasureEvent) {
+        if (indexers.containsKey(room.getId())) {
+            for (Replacement replacement : Replacement.parseBody(erasureEvent.getBody())) {
+                recordRedaction(room, room.findPosition(replacement.copyId()));
+            }
         }
     }
 

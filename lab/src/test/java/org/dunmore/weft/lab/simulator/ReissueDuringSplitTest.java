@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -150,6 +151,42 @@ class ReissueDuringSplitTest {
         requireRemovalOfBoth(namesRepetition ? repetitionId : sourceId, namesRepetition ? sourceId : repetitionId);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inviteOmitsATopicWhoseDuplicateIsRedacted(boolean isRepeated) {
+        setState(owner, TOPIC, isRepeated ? "first" : "secret");
+        SimulatedServer.Snapshot backup = rebuildServer();
+        EventId duplicateId =
+                isRepeated ? setState(owner, TOPIC, "secret") : getTopic().getId();
+        restoreBackup(backup);
+        assertThat(getTopic().getId()).isNotEqualTo(duplicateId);
+        SimulatedUser earlyInvitee = simulation.getServer(2).getUser("early");
+        SimulatedUser lateInvitee = simulation.getServer(2).getUser("late");
+        inviteUser(earlyInvitee);
+        assertThat(listInviteTopics(earlyInvitee)).containsExactly("{\"value\":\"secret\"}");
+
+        fixture.redactEvent(1, duplicateId);
+        inviteUser(lateInvitee);
+
+        assertThat(listInviteTopics(lateInvitee)).containsExactly("{}");
+        assertThat(listInviteTopics(earlyInvitee)).containsExactly("{}");
+    }
+
+    @Test
+    void startWithANewKeyStatesNoReplacementAgain() {
+        setState(owner, TOPIC, "first");
+        restoreBackup(rebuildServer());
+        fixture.restartServer(0, SimulatedServer::replaceKey);
+        fixture.sendMessage(0);
+        simulation.runFor(60_000);
+        int length = fixture.getRoom(1).getLength();
+
+        fixture.restartServer(0, _ -> {});
+        simulation.runFor(60_000);
+
+        assertThat(fixture.getRoom(1).getLength()).isEqualTo(length);
+    }
+
     @Test
     void reissuedRedactionNamesTheSourceOfADestroyedRepetition() {
         setState(owner, TOPIC, "first");
@@ -230,6 +267,18 @@ class ReissueDuringSplitTest {
         simulation.runFor(simulation.getErasureQuarantine().toMillis() + 120_000);
         assertThat(List.of(0, 1))
                 .allMatch(index -> fixture.isErased(index, redactedId) && fixture.isErased(index, duplicateId));
+    }
+
+    private void inviteUser(SimulatedUser invitee) {
+        simulation.awaitResult(remoteModerator.setMembership(fixture.roomId(), invitee, "invite"));
+        simulation.runFor(30_000);
+    }
+
+    private List<String> listInviteTopics(SimulatedUser invitee) {
+        return simulation.getServer(2).getNode().getInvites(invitee.id()).getFirst().strippedState().stream()
+                .filter(body -> body.type().equals(TOPIC))
+                .map(body -> new String(body.content(), UTF_8))
+                .toList();
     }
 
     private void promoteDuringBan() {
