@@ -201,6 +201,91 @@ class ProvisionalAccountTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a reset that returns from a replica reverts no row", withExceptions = AssertionError.class)
+    void returnedResetDiscardsTheWritesToARestoredDisk() {
+        assertFormerDataAfterReturnedReset(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a reset that returns from a replica reverts no row", withExceptions = AssertionError.class)
+    void returnedResetWithoutItsScopeDiscardsTheWritesToARestoredDisk() {
+        assertFormerDataAfterReturnedReset(true);
+    }
+
+    private void assertFormerDataAfterReturnedReset(boolean isScopeDeleted) {
+        MemoryStore backup = server.copyStore();
+        mergeRecords(lost, _ -> true);
+        User owner = resetPassword();
+        if (isScopeDeleted) {
+            deleteScope();
+        }
+        ApiFixture dead = restoreInSplit(backup);
+        writeData(newcomer, "restored");
+
+        mergeRecords(dead, ProvisionalAccountTest::isUserData);
+        returnAllRecords(dead);
+
+        assertFormerData(server.new User(USER_ID, owner.accessToken));
+    }
+
+    /** An outdated replica returns the reverted scope, and a current one returns its deletion before the rows. */
+    @Test
+    void returnedResetDeletesNoDataOfTheFormerHolder() {
+        MemoryStore backup = server.copyStore();
+        mergeRecords(lost, _ -> true);
+        User owner = resetPassword();
+        ApiFixture outdated = new ApiFixture(lost, server.copyStore());
+        deleteScope();
+        ApiFixture dead = restoreInSplit(backup);
+
+        mergeRecords(outdated, Table.PROVISIONAL_ACCOUNTS::containsKey);
+        mergeRecords(dead, Table.PROVISIONAL_ACCOUNTS::containsKey);
+        returnAllRecords(dead);
+
+        assertFormerData(server.new User(USER_ID, owner.accessToken));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a registration has no undo log", withExceptions = AssertionError.class)
+    void resetOfALockedRegistrationReturnsTheDataOfTheFormerHolder() {
+        assertFormerDataAfterRegistration(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a registration has no undo log", withExceptions = AssertionError.class)
+    void resetOfAReactivatedRegistrationReturnsTheDataOfTheFormerHolder() {
+        assertFormerDataAfterRegistration(true);
+    }
+
+    private void assertFormerDataAfterRegistration(boolean isReactivated) {
+        ApiFixture.runOnLoop(() -> lost.api.getAccounts().confirmHolder("nurse"));
+        registerAfterWipe("stranger");
+        if (isReactivated) {
+            suspendAndReactivateAccount();
+        }
+
+        server.gateway.returnRecords(server, lost.store);
+
+        assertFormerData(resetPassword());
+    }
+
+    /** The lock follows from two passwords of one holder, so the registration's data is the only one. */
+    @Test
+    void resetAfterARollbackKeepsTheDataOfARegistration() {
+        User holder = registerAfterWipe("holder");
+        MemoryStore snapshot = server.copyStore();
+        ApiFixture replaced = server;
+        changePassword(holder, "first password");
+        server = new ApiFixture(lost, snapshot);
+        changePassword(server.new User(USER_ID, holder.accessToken), "second password");
+
+        returnAllRecords(replaced);
+
+        assertThat(server.api.getAccounts().listLockedUserIds()).containsExactly(USER_ID);
+        resetPassword().get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'holder'}");
+    }
+
+    @Test
     void restoredAccountPrecedesOneThatTheReplacedDataHasAdded() {
         MemoryStore backup = server.copyStore();
         wipeServer();
@@ -443,6 +528,25 @@ class ProvisionalAccountTest {
                 .isNotEqualTo(200);
     }
 
+    @ParameterizedTest
+    @CsvSource({"kick,false", "kick,true", "ban,false", "ban,true"})
+    void syncReportsTheWithdrawalOnlyOfAnInviteThatItHasShown(String action, boolean isShown) {
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = !isShown);
+        User chief = remote.registerUser("chief");
+        String roomId = chief.createRoom("{'invite':['" + USER_ID + "']}");
+        server.pullFrom(remote, roomId);
+        String token = newcomer.get("/sync").getString("next_batch");
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = true);
+
+        chief.post("/rooms/" + roomId + "/" + action, "{'user_id':'" + USER_ID + "'}")
+                .assertOk();
+        server.pullFrom(remote, roomId);
+
+        JsonNode sync = newcomer.get("/sync?since=" + token).assertOk();
+        assertThat(sync.at("/rooms/leave").has(roomId)).isEqualTo(isShown);
+        assertThat(sync.toString().contains(roomId)).isEqualTo(isShown);
+    }
+
     @Test
     void syncDoesNotEndAnInviteThatItHasShown() {
         ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = false);
@@ -456,6 +560,31 @@ class ProvisionalAccountTest {
                         .assertOk()
                         .toString())
                 .doesNotContain(roomId);
+    }
+
+    /** Registers the lost user ID once the server has stopped waiting for its accounts, and writes data named {@code name}. */
+    private User registerAfterWipe(String name) {
+        wipeServer();
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = false);
+        User user = server.toUser(server.getAnonymousUser()
+                .post("/register", "{'username':'nurse','password':'password','auth':{'type':'m.login.dummy'}}"));
+        writeData(user, name);
+        return user;
+    }
+
+    private static void changePassword(User user, String password) {
+        user.post(
+                        "/account/password",
+                        "{'new_password':'%s','auth':{'type':'m.login.password','identifier':{'type':'m.id.user','user':'nurse'},'password':'password'}}"
+                                .formatted(password))
+                .assertOk();
+    }
+
+    /** Deletes the scopes and the undo log, as the server does once every replica has answered. */
+    private void deleteScope() {
+        ReplicatedStore log = server.gateway.replicatedStore;
+        ApiFixture.runOnLoop(() -> List.of(Table.UNDO_LOG, Table.PROVISIONAL_ACCOUNTS)
+                .forEach(table -> log.listKeys(table.createKey()).forEach(log::delete)));
     }
 
     private void restoreBackup(MemoryStore backup) {

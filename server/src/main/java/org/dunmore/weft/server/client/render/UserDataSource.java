@@ -57,6 +57,6 @@ public interface UserDataSource {
     /** Returns whether the user has declined the invite that the local state of {@code room} still has. */
     boolean isInviteDeclined(String userId, Room room);
 
-    /** Returns whether the user has an invite to {@code roomId} that may be for a lost account, and so must not be shown yet. */
+    /** Returns whether the user has a pending or withdrawn invite to {@code roomId} that may be for a lost account, and so must not be shown yet. */
     boolean isInviteWithheld(String userId, RoomId roomId);
 }

@@ -15,6 +15,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.RoomMoves;
@@ -85,13 +86,17 @@ public final class Memberships {
         return context.gateway().isInviteWithdrawn(userId, room.getId());
     }
 
-    /** Returns whether {@code userId} has an invite to {@code roomId} that may be for a lost account with that ID. */
+    /** Returns whether {@code userId} has a pending or withdrawn invite to {@code roomId} that may be for a lost account with that ID. */
     public boolean isInviteWithheld(String userId, RoomId roomId) {
         if (!accounts.getProvisionalAccounts().mayBeInviteOfFormerHolder(userId, roomId)) {
             return false;
         }
         Room room = context.rooms().findRoom(roomId);
-        return (room != null && room.getCurrentState().getMembership(userId) == Membership.INVITE)
+        StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
+        if (member != null && (member.getMembership() == Membership.LEAVE || member.getMembership() == Membership.BAN)) {
+            member = member.getReplacedEvent();
+        }
+        return (member != null && member.getMembership() == Membership.INVITE)
                 || context.gateway().getInvites(userId).stream()
                         .anyMatch(invite -> invite.roomId().equals(roomId));
     }

@@ -318,7 +318,7 @@ final class SyncBatch {
     }
 
     /** Returns whether an invite or a knock has ended after {@code version}. The client may know it only from a push. */
-    private static boolean hasNewlyEndedInvite(PlannedRoom planned, RoomReader reader, ChangeLog.RoomVersion version) {
+    private boolean hasNewlyEndedInvite(PlannedRoom planned, RoomReader reader, ChangeLog.RoomVersion version) {
         StateEvent member = reader.access().getMemberEvent();
         StateEvent replaced = member == null ? null : member.getReplacedEvent();
         return !planned.progress.isInitial()
@@ -327,7 +327,8 @@ final class SyncBatch {
                 && member.getPosition() >= version.length()
                 && (member.getMembership() == Membership.LEAVE || member.getMembership() == Membership.BAN)
                 && (replaced.getMembership() == Membership.INVITE || replaced.getMembership() == Membership.KNOCK)
-                && !reader.isForgotten();
+                && !reader.isForgotten()
+                && !withholdsInviteTo(reader.getRoom().getId());
     }
 
     /** A client that followed the room before has kept its events and state, so it skips ahead from where it stopped. */
@@ -490,9 +491,13 @@ final class SyncBatch {
     }
 
     /** An invite that the client already lists is not withheld, because its omission would be reported as a leave. */
+    private boolean withholdsInviteTo(RoomId roomId) {
+        return !since.invites().containsKey(roomId)
+                && services.timeline().userData().isInviteWithheld(viewer.userId(), roomId);
+    }
+
     private boolean showsInviteTo(RoomId roomId) {
-        if (!since.invites().containsKey(roomId)
-                && services.timeline().userData().isInviteWithheld(viewer.userId(), roomId)) {
+        if (withholdsInviteTo(roomId)) {
             user.scheduleWake();
             return false;
         }
