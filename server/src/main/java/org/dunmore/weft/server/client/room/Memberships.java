@@ -93,7 +93,8 @@ public final class Memberships {
         }
         Room room = context.rooms().findRoom(roomId);
         StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
-        if (member != null && (member.getMembership() == Membership.LEAVE || member.getMembership() == Membership.BAN)) {
+        if (member != null
+                && (member.getMembership() == Membership.LEAVE || member.getMembership() == Membership.BAN)) {
             member = member.getReplacedEvent();
         }
         return (member != null && member.getMembership() == Membership.INVITE)
