@@ -31,7 +31,7 @@ class PlantedFaults:
         self.user_id = f"@anchor:s{self.server}.weft.test"
         self.model = baseline.models[self.room_id]
         self.history = record["users"][self.user_id]["rooms"][self.room_id]["history"]
-        message_ids = self.model.shown - self.model.redactable
+        message_ids = self.model.shown - self.model.redactable - self.model.unstable
         self.send = next(
             send
             for send in record["sends"]

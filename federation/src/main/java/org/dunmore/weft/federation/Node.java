@@ -176,7 +176,7 @@ public final class Node implements Protocol, RoomGateway {
         offers = new Offers(context);
         advanceBans = new AdvanceBans(context, peers.getDirectory(), replicator, pulls);
         advanceBans.startPulling();
-        receipts = new ReceiptExchange(context, peers, replicator);
+        receipts = new ReceiptExchange(context, peers, replicator, this::isLogVerified);
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator, recovery::isReady);
         roomComparison = new RoomComparison(context, peers, replicator);
@@ -236,6 +236,10 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public ServerLog getServerLog() {
         return serverLog;
+    }
+
+    private boolean isLogVerified() {
+        return serverLog.areRowsReady() && !serverLog.mayLackRows() && !serverLog.mayBeRolledBack();
     }
 
     @Override

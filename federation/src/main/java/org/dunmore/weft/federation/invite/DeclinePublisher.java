@@ -17,6 +17,7 @@ import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.federation.wire.Message;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,10 +55,11 @@ final class DeclinePublisher {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         scheduleWrite(room, 0, () -> {
             publishingInviteIds.remove(decline.inviteId());
-            if (peers.isStorageAvailable() && needsEvent(room, decline)) {
+            boolean isWritable = isWritable(room);
+            if (isWritable && needsEvent(room, decline)) {
                 context.rooms().authorErasure(room, decline.createBody());
             }
-            result.complete(peers.isStorageAvailable());
+            result.complete(isWritable && peers.isStorageAvailable());
         });
         return result;
     }
@@ -69,7 +71,7 @@ final class DeclinePublisher {
         }
         scheduleWrite(room, delayMillis, () -> {
             scheduledRoomIds.remove(room.getId());
-            if (!peers.isStorageAvailable()) {
+            if (!isWritable(room)) {
                 scheduleLeaves(room, RETRY_MILLIS);
             } else if (room.getServers().isJoined(context.getServerName())) {
                 ownDeclines.listUserIds(room.getId()).forEach(userId -> authorLeave(room, userId));
@@ -82,10 +84,10 @@ final class DeclinePublisher {
         if (findDisplacedInvite(room, userId, inviteId) == null || !publishingInviteIds.add(inviteId)) {
             return;
         }
-        scheduleWrite(room, peers.isStorageAvailable() ? 0 : RETRY_MILLIS, () -> {
+        scheduleWrite(room, isWritable(room) ? 0 : RETRY_MILLIS, () -> {
             publishingInviteIds.remove(inviteId);
             StateEvent invite = room.isDeleted() ? null : findDisplacedInvite(room, userId, inviteId);
-            if (invite != null && peers.isStorageAvailable()) {
+            if (invite != null && isWritable(room)) {
                 authorInvite(room, invite);
             } else if (invite != null) {
                 repeatIfDisplaced(room, userId, inviteId);
@@ -120,6 +122,14 @@ final class DeclinePublisher {
                 && !Declines.isDeclined(context.store(), member)) {
             context.rooms().authorEvent(room, StrippedState.createMemberBody(userId, userId, Membership.LEAVE));
         }
+    }
+
+    /** While the server log is returning {@code room}, a later chunk may end an invite that its state shows as pending. */
+    private boolean isWritable(Room room) {
+        ServerLogGate log = gateway.getServerLog();
+        return peers.isStorageAvailable()
+                && !(gateway.getRecovery().isRecovering(room.getId())
+                        && (log.hasUnreturnedRecords() || !log.isRoomReady(room.getId())));
     }
 
     private boolean needsEvent(Room room, Decline decline) {

@@ -115,7 +115,8 @@ final class RecordPublisher {
         } else if (!hasPublishedLoss
                 && context.isStorageAvailable()
                 && (hasLostBatches || recovery.isLossSuspected() || !unnotifiedOrigins.isEmpty())
-                && context.records().hasOrigin(serverName)
+                // A server without device keys stays silent, unless a receipt proves that it has lost messages.
+                && (hasLostBatches || context.records().hasOrigin(serverName))
                 && recovery.isReady(null)) {
             publishLossNotice(serverName);
         }

@@ -60,6 +60,11 @@ public final class ReceiptCopies {
         context.store().runDeferrableWrites(() -> context.store().put(key, value.toByteArray()));
     }
 
+    /** Returns whether the table has any version for the subject of {@code receipt}. */
+    boolean hasCopy(Room room, ReadReceipt receipt) {
+        return context.store().get(createKey(table, room.getId(), receipt)) != null;
+    }
+
     void deleteCopy(Room room, ReadReceipt receipt) {
         context.store().delete(createKey(table, room.getId(), receipt));
     }

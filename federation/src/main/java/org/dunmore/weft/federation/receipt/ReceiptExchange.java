@@ -3,11 +3,14 @@ package org.dunmore.weft.federation.receipt;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.RoomId;
@@ -43,6 +46,7 @@ public final class ReceiptExchange implements ReceiptGate {
     private static final long QUIET_MILLIS = 30_000;
 
     private static final long MAX_COMPARISON_DELAY_MILLIS = 900_000;
+    private static final int MAX_ABSENT_ROOM_COUNT = 16_384;
     private static final int MESSAGE_COST = 200;
     private static final int SIGNATURE_COST = 300;
     private static final int ROW_COST = 5;
@@ -51,6 +55,7 @@ public final class ReceiptExchange implements ReceiptGate {
     private final Scheduler scheduler;
     private final PeerManager peers;
     private final Replicator replicator;
+    private final BooleanSupplier isLogVerified;
     private final ReceiptStore store;
 
     /** Local users' receipts in the server log. Peers return no receipt that a replaced key has signed. */
@@ -63,9 +68,15 @@ public final class ReceiptExchange implements ReceiptGate {
     /** The rooms with receipts, in the order of their next sweep. */
     private final SequencedMap<RoomId, RoomChannels> rooms = new LinkedHashMap<>();
 
+    /** The rooms that this server lacked when a peer's digest arrived, oldest first. No peer repeats an unchanged digest. */
+    private final SequencedSet<RoomId> absentRoomIds = new LinkedHashSet<>();
+
     private BiConsumer<Room, String> listener = (_, _) -> {};
 
-    public ReceiptExchange(NodeContext context, PeerManager peers, Replicator replicator) {
+    /** {@code isLogVerified} returns false while a replica of the server log may hold later rows than this disk. */
+    public ReceiptExchange(
+            NodeContext context, PeerManager peers, Replicator replicator, BooleanSupplier isLogVerified) {
+        this.isLogVerified = isLogVerified;
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
@@ -76,6 +87,11 @@ public final class ReceiptExchange implements ReceiptGate {
         salvagedReceipts = new ReceiptCopies(context, Table.SALVAGED_SIGNED_RECEIPTS, this::importSalvagedReceipt);
         sweepAlarm = new Alarm(scheduler, this::sweepRooms);
         context.rooms().addDeletionListener(room -> rooms.remove(room.getId()));
+        context.rooms().addAppendListener(room -> {
+            if (!absentRoomIds.isEmpty() && absentRoomIds.remove(room.getId())) {
+                getChannels(room).absentUntilMillis = scheduler.getNow();
+            }
+        });
         context.rooms().getRooms().stream().filter(store::hasReceipts).forEach(this::getChannels);
     }
 
@@ -119,6 +135,9 @@ public final class ReceiptExchange implements ReceiptGate {
     public long handleMessage(Connection connection, Message.ReadReceipts message) {
         Room room = context.rooms().findRoom(message.roomId());
         if (room == null) {
+            if (absentRoomIds.add(message.roomId()) && absentRoomIds.size() > MAX_ABSENT_ROOM_COUNT) {
+                absentRoomIds.removeFirst();
+            }
             return MESSAGE_COST;
         }
         ReceiptChannel channel = getChannels(room).getChannel(connection);
@@ -215,6 +234,7 @@ public final class ReceiptExchange implements ReceiptGate {
         for (int count = Math.min(ROOMS_PER_SWEEP, rooms.size()); count > 0; count--) {
             RoomChannels channels = rooms.firstEntry().getValue();
             rooms.putLast(channels.room.getId(), channels);
+            channels.copyOwnReceipts();
             channels.updateChannels();
             channels.scheduleDueOutput();
             sweepAlarm.wakeAfter(SWEEP_INTERVAL_MILLIS);
@@ -224,6 +244,11 @@ public final class ReceiptExchange implements ReceiptGate {
     private final class RoomChannels {
         final Room room;
         private final Map<Long, ReceiptChannel> channelsByConnectionId = new LinkedHashMap<>();
+
+        /** A connection that was open at this time may have carried a digest before this server held the room. */
+        private long absentUntilMillis = Scheduler.DISTANT_PAST;
+
+        private boolean hasCopiedOwnReceipts;
         private int sweptFrontier;
         private long quietMillis = Scheduler.NEVER;
         private long comparisonDeadlineMillis = Scheduler.NEVER;
@@ -235,8 +260,27 @@ public final class ReceiptExchange implements ReceiptGate {
         ReceiptChannel getChannel(Connection connection) {
             return channelsByConnectionId.computeIfAbsent(connection.getId(), _ -> {
                 scheduleComparison();
-                return new ReceiptChannel(room, connection, store);
+                ReceiptChannel channel = new ReceiptChannel(room, connection, store);
+                if (connection.getOpenedMillis() <= absentUntilMillis) {
+                    channel.scheduleRetry(scheduler.getNow());
+                }
+                return channel;
             });
+        }
+
+        /** Adds the receipts that release 0.4.0 has signed to the server log. */
+        void copyOwnReceipts() {
+            if (!hasCopiedOwnReceipts
+                    && !room.isDeleted()
+                    && peers.isStorageAvailable()
+                    && isLogVerified.getAsBoolean()) {
+                hasCopiedOwnReceipts = true;
+                store.readReceipts(room).stream()
+                        .filter(receipt -> receipt.namesUser()
+                                && receipt.getServerName().equals(context.getServerName())
+                                && !ownReceipts.hasCopy(room, receipt))
+                        .forEach(receipt -> ownReceipts.storeCopy(room, receipt));
+            }
         }
 
         void forwardReceipt(String subject) {

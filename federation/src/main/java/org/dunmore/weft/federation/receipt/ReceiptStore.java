@@ -52,13 +52,18 @@ final class ReceiptStore {
         return value == null ? null : ReadReceipt.read(new ByteReader(value));
     }
 
-    /** Returns the receipts whose subject is joined and whose key is current. It signs this server's again if its key was replaced. */
-    List<ReadReceipt> loadReceipts(Room room) {
+    List<ReadReceipt> readReceipts(Room room) {
         List<ReadReceipt> receipts = new ArrayList<>();
         context.store()
                 .scanPrefix(
                         Table.SIGNED_RECEIPTS.createKey(room.getNumber()),
                         (_, value) -> receipts.add(ReadReceipt.read(new ByteReader(value))));
+        return receipts;
+    }
+
+    /** Returns the receipts whose subject is joined and whose key is current. It signs this server's again if its key was replaced. */
+    List<ReadReceipt> loadReceipts(Room room) {
+        List<ReadReceipt> receipts = readReceipts(room);
         receipts.replaceAll(receipt -> receipt.getServerName().equals(context.getServerName())
                         && receipt.generation()
                                 != context.identity().certificate().generation()

@@ -15,6 +15,7 @@ import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry creates a second event if its server has recovered the first event without its tag. */
 class LostTransactionTagTest {
@@ -98,6 +99,17 @@ class LostTransactionTagTest {
         assertThat(server.getNode().getRecovery().findRecoveredEvent(fixture.getRoom(1), createTransaction(0)))
                 .extracting(StoredEvent::getId)
                 .isEqualTo(eventId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no tag is sent again to a holder that has lost it", withExceptions = AssertionError.class)
+    void tagSurvivesAWipeOfItsHolderAndALaterRestore() {
+        SimulatedServer.Snapshot snapshot = server.takeSnapshot();
+        sendTransaction(0);
+        fixture.simulation().runFor(120_000);
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+
+        assertTagReturnsAfterRestore(snapshot);
     }
 
     /** The other tags use up the burst of the rate limit. */

@@ -129,6 +129,17 @@ class MailboxTest {
     }
 
     @Test
+    void wipedDestinationWithoutDeviceKeysGetsAcknowledgedMessagesAgain() {
+        startServers();
+        mail.sendMessages(0, 1, 3);
+        awaitEmptyQueues();
+
+        fixture.restartServer(1, SimulatedServer::wipeDisk);
+
+        mail.awaitDelivery(0, 1);
+    }
+
+    @Test
     void wipedOriginGetsItsQueueFromTheServerLog() {
         simulation
                 .selectServers(1, 2)

@@ -9,6 +9,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.ReadReceipt;
@@ -64,6 +66,42 @@ class ReadReceiptTest {
 
         awaitReceipt(fixture, 1, eventId, 1);
         awaitReceipt(fixture, 1, readNewMessage(fixture, 1), 0);
+    }
+
+    /** The round trips of the recovery make the peer's digest arrive before the room. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void wipedServerGetsTheReceiptsOfARoomThatReturnsAfterTheirDigest(int wipedIndex) {
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 1_000_000, 1200, 0);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        EventId eventId = readNewMessage(fixture, 1 - wipedIndex);
+        awaitReceipt(fixture, 1 - wipedIndex, eventId, wipedIndex);
+
+        fixture.restartServer(wipedIndex, SimulatedServer::wipeDisk);
+        fixture.awaitConvergence(0, 1);
+
+        awaitReceipt(fixture, 1 - wipedIndex, eventId, wipedIndex);
+    }
+
+    @Test
+    void receiptThatAnEarlierReleaseSignedEntersTheServerLog() {
+        // After a lost key, no peer returns the receipt either.
+        new FrameFilter(simulation.getServer(0)).discardMessages(Message.ReadReceipts.class::isInstance);
+        simulation.enableServerLogs();
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        EventId eventId = readNewMessage(fixture, 1);
+        KeyValueStore store = fixture.getServer(1).getNode().getReplicatedStore();
+        fixture.getServer(1)
+                .getProcess()
+                .runTask(() -> store.listKeys(Table.OWN_RECEIPTS.createKey()).forEach(store::delete));
+        simulation.runFor(60_000);
+        fixture.restartServer(1, _ -> {});
+        simulation.runFor(60_000);
+
+        fixture.restartServer(1, SimulatedServer::wipeDisk);
+        fixture.awaitConvergence(0, 1);
+
+        awaitReceipt(fixture, 1, eventId, 1);
     }
 
     @Test

@@ -110,6 +110,32 @@ class ServerLogTest {
         assertThat(owner.getLog().getStatus().lockedGenerations()).isEmpty();
     }
 
+    /** The invite is in an earlier chunk than its decline, so the room has it as pending during the import. */
+    @Test
+    void declineIsNotPublishedAgainWhileItsRoomReturns() {
+        simulation.getNetwork().addLink(List.of(server), others, 1_000_000, 100, 0);
+        startServers();
+        RoomId roomId = createRoom(1);
+        SimulatedUser invitee = simulation.getUser(0);
+        simulation.awaitResult(simulation.getUser(6).setMembership(roomId, invitee, "invite"));
+        simulation.awaitResult(simulation.getUser(6).sendMessages(roomId, 100, 20_000));
+        simulation.runFor(10_000);
+        invitee.declineInvite(roomId);
+        simulation.runFor(30_000);
+        owner.awaitReplication(300_000);
+        Map<RoomId, List<EventId>> tips = owner.readRoomTips();
+        owner.restartServer(_ -> {
+            server.wipeDisk();
+            server.replaceKey();
+        });
+        simulation.runFor(120_000);
+
+        owner.unlockLog();
+        simulation.runFor(300_000);
+
+        assertThat(owner.readRoomTips()).isEqualTo(tips);
+    }
+
     @Test
     void unlockedLogCountsAsMissingUntilItsRecordsReturn() {
         startServers();
@@ -488,6 +514,30 @@ class ServerLogTest {
 
         // A window of 16 chunks takes 8 s of the link for each replica.
         assertThat(chunkCount[0]).isGreaterThanOrEqualTo(3 * 16);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no upload is added to the log while a gap arrives", withExceptions = AssertionError.class)
+    void uploadIsAdmittedWithinAMinuteWhileAGapArrives() {
+        SimulatedServer member = others.getFirst();
+        simulation.getNetwork().addLink(List.of(member), simulation.getServers().subList(1, 7), 256_000, 600, 0);
+        startServers();
+        RoomId roomId = simulation.createRoom(List.of(server, member));
+        simulation.getNetwork().isolateServer(member);
+        EventId lastId = simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 30_000, 200));
+        simulation.getNetwork().healNetwork();
+        simulation.runFor(30_000);
+
+        boolean wasAdmitted = false;
+        for (int second = 0; second < 60; second++) {
+            simulation.runFor(1000);
+            wasAdmitted |= owner.getLog().getUploadBudget().mayAppend();
+        }
+
+        if (server.hasEvent(roomId, lastId)) {
+            throw new IllegalStateException("the gap arrived within 90 s");
+        }
+        assertThat(wasAdmitted).isTrue();
     }
 
     @Test
