@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param policyId the policy that was in force, or {@link EventId#ZERO} if its row is destroyed
  * @param lastExpiredId the last event of the hidden prefix of a replaced log, or {@link EventId#ZERO}
- * @param earlierPolicyIds the other policies of a replaced log, which {@code policyId} overrode
+ * @param earlierPolicyIds the other policies of the room, which an import can deliver before {@code policyId}
  * @param chainEnds for each origin, the bounds of its hidden events
  * @param forkIds own events that were authored later, but lie within those bounds because the wall clock went back
  */
@@ -111,6 +111,15 @@ public record SalvagedExpiry(
         // The ancestors of lastExpiredId are hidden whatever their timestamps.
         EventId newLastId = newEnds.equals(chainEnds) ? lastExpiredId : EventId.ZERO;
         return new SalvagedExpiry(newPolicyId, newLastId, earlierPolicyIds, newEnds, forkIds);
+    }
+
+    /** Adds those of {@code policyIds} that this expiry does not name yet to {@link #earlierPolicyIds}. */
+    public SalvagedExpiry addEarlierPolicies(List<EventId> policyIds) {
+        List<EventId> union = Stream.concat(earlierPolicyIds.stream(), policyIds.stream())
+                .filter(id -> !id.equals(policyId))
+                .distinct()
+                .toList();
+        return new SalvagedExpiry(policyId, lastExpiredId, union, chainEnds, forkIds);
     }
 
     public SalvagedExpiry addFork(EventId eventId) {

@@ -261,7 +261,8 @@ final class RetentionEnforcer {
 
         /** Returns whether {@code expiry} holds: until its policy has returned, and then while the lifetime is no longer than that one's. */
         private boolean confirmExpiry(SalvagedExpiry expiry, @Nullable StateEvent policy) {
-            StateEvent original = room.getStateGraph().listEventsOfKey(RetentionPolicies.EVENT_TYPE, "").stream()
+            List<StateEvent> policies = room.getStateGraph().listEventsOfKey(RetentionPolicies.EVENT_TYPE, "");
+            StateEvent original = policies.stream()
                     .filter(event -> isSameOrCopy(event, expiry.policyId()))
                     .findFirst()
                     .orElse(null);
@@ -278,17 +279,21 @@ final class RetentionEnforcer {
             if (lifetimeMillis == 0 || (originalLifetimeMillis != null && lifetimeMillis > originalLifetimeMillis)) {
                 return false;
             }
+            SalvagedExpiry confirmed = expiry;
             if (storedLifetimeMillis == 0) {
                 // The original is destroyed or erased. If its lifetime is unknown, timestamps bound what stays hidden.
                 long maxTimestamp = originalLifetimeMillis == null
                         ? context.scheduler().getWallMillis() - lifetimeMillis
                         : Long.MAX_VALUE;
-                SalvagedExpiry replaced =
-                        expiry.replacePolicy(requireNonNull(policy).getId(), maxTimestamp);
-                storeExpiry(replaced);
-                if (!replaced.chainEnds().equals(expiry.chainEnds())) {
-                    views.apply(room).reportExpiryEnd(Math.min(readRow(EXPIRED_END_ROW), room.getLength() - 1));
-                }
+                confirmed = expiry.replacePolicy(requireNonNull(policy).getId(), maxTimestamp);
+            }
+            confirmed = confirmed.addEarlierPolicies(
+                    policies.stream().map(StateEvent::getId).toList());
+            if (!confirmed.equals(expiry)) {
+                storeExpiry(confirmed);
+            }
+            if (!confirmed.chainEnds().equals(expiry.chainEnds())) {
+                views.apply(room).reportExpiryEnd(Math.min(readRow(EXPIRED_END_ROW), room.getLength() - 1));
             }
             return true;
         }

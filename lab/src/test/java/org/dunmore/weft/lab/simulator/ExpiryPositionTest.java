@@ -28,7 +28,7 @@ class ExpiryPositionTest {
     void messageSentDuringAGapIsShownForItsLifetime() {
         setPolicy();
         awaitExpiry(fixture.sendMessages(0, 1000));
-        rebuildWithGapInSplit();
+        rebuildWithGapInSplit(0);
         EventId messageId = fixture.sendMessage(0);
 
         fixture.getNetwork().healNetwork();
@@ -45,7 +45,7 @@ class ExpiryPositionTest {
         setPolicy();
         awaitExpiry(lastId);
 
-        rebuildWithGapInSplit();
+        rebuildWithGapInSplit(0);
 
         assertThat(isShown(0, messageId)).as("the expired message is shown").isFalse();
     }
@@ -70,7 +70,7 @@ class ExpiryPositionTest {
         awaitExpiry(fixture.sendMessages(0, 6000));
         List<EventId> expiredIds = fixture.listEventIds(0).subList(100, 6000);
         fixture.getServer(0).setClockSkewMillis(clockSkewMillis);
-        rebuildWithGapInSplit();
+        rebuildWithGapInSplit(0);
         List<EventId> newIds = List.of(fixture.sendMessage(0), fixture.sendMessage(0), fixture.sendMessage(1));
         Room room = fixture.getRoom(0);
         List<Integer> shownPositions = new ArrayList<>();
@@ -195,6 +195,47 @@ class ExpiryPositionTest {
                 .containsExactly(false, false, true);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, LIFETIME_MILLIS / 2})
+    void rebuildAfterAJoinUnderASecondPolicyShowsNoExpiredMessage(long firstLifetimeMillis) {
+        sendPolicy(firstLifetimeMillis);
+        EventId messageId = fixture.sendMessage(0);
+        // The import must deliver the two policies in different packs.
+        EventId lastId = fixture.sendMessages(0, 20_000);
+        setPolicy();
+        awaitExpiry(lastId);
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
+        fixture.awaitConvergence(0, 1, 2);
+        simulation.runFor(10_000);
+
+        rebuildWithGapInSplit(2);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitConvergence(0, 1, 2);
+        simulation.runFor(2000);
+
+        assertThat(isShown(2, messageId)).as("the expired message is shown").isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a member's answer names sequences, and no branch", withExceptions = AssertionError.class)
+    void newServerShowsALateMessageThatReusesAnExpiredSequence() {
+        setPolicy();
+        simulation.runFor(10_000);
+        SimulatedServer.Snapshot backup = fixture.getServer(1).takeSnapshot();
+        EventId expiredId = fixture.sendMessages(1, 10);
+        fixture.awaitEvent(0, expiredId);
+        fixture.splitNetwork(1);
+        fixture.restartServer(1, server -> server.restoreBackup(backup));
+        EventId lateId = fixture.sendMessage(1);
+        simulation.runFor(2 * LIFETIME_MILLIS);
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
+
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(2, lateId);
+
+        assertThat(List.of(isShown(2, expiredId), isShown(2, lateId))).containsExactly(false, true);
+    }
+
     @Test
     void hostileMemberHidesNoRecentMessageFromANewServer() {
         setPolicy();
@@ -280,16 +321,16 @@ class ExpiryPositionTest {
         simulation.runUntil(() -> !isShown(0, messageId), 2 * LIFETIME_MILLIS, () -> "the message does not expire");
     }
 
-    /** Rebuilds server 0 without the room's second segment. */
-    private void rebuildWithGapInSplit() {
-        fixture.splitNetwork(0);
-        fixture.getServer(0)
+    /** Rebuilds server {@code index} without the room's second segment. */
+    private void rebuildWithGapInSplit(int index) {
+        fixture.splitNetwork(index);
+        fixture.getServer(index)
                 .getProcess()
                 .disk
-                .delete(Table.SEGMENTS.createKey(fixture.getRoom(0).getNumber(), EvictedHistory.SEGMENT_LENGTH));
+                .delete(Table.SEGMENTS.createKey(fixture.getRoom(index).getNumber(), EvictedHistory.SEGMENT_LENGTH));
         // The creation of a room syncs the deletion.
-        simulation.awaitResult(fixture.getUser(0).createRoom("invite"));
-        fixture.restartServer(0, SalvageTest::rebuildStore);
+        simulation.awaitResult(fixture.getUser(index).createRoom("invite"));
+        fixture.restartServer(index, SalvageTest::rebuildStore);
         simulation.runFor(60_000);
     }
 
