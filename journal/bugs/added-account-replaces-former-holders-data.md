@@ -8,4 +8,4 @@
 - **Rejected.** Refusing those writes keeps clients from setting up encryption in a split. Reverting every row that this disk wrote also deletes an owner's rows that damage has separated from their account.
 - **Test.** `AccountMergeTest.addedAccountOfAnotherPersonReplacesNoAccountDataOfTheFormerHolder`, and the tests of resets in `ProvisionalAccountTest`: with a restart, a second wipe, a late restore, and a reset before the log has returned.
 - **Cost.** The replicated table `UNDO_LOG`, with a row for each row that a provisional account writes. Each entry [names its row's version](restore-makes-reset-delete-data.md). A server that never has a replica keeps them. A reset of an unconfirmed account discards the added account's settings, even if it went to the same person. The keys of its key backup stay stored, and no request reads them.
-- **Not covered.** A reset before anything has shown a former holder counts as a confirmation. A stranger who registers a lost ID after the wait has ended is locked, but has no undo log. Neither has a test.
+- **Not covered.** A reset before anything has shown a former holder counts as a confirmation, which has no test. A stranger who [registers a lost ID](registration-replaces-former-holders-data.md) after the wait has ended is locked, but has no undo log.
