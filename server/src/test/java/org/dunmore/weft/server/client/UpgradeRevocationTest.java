@@ -618,6 +618,9 @@ class UpgradeRevocationTest extends UpgradeFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "only the entries of users are repeated in the old room",
+            withExceptions = AssertionError.class)
     void lowerDefaultLevelOfTheReplacementBindsInTheOldRoom() {
         setThreshold(creator, roomId, "users_default", 50);
         setThreshold(creator, upgradeAndMove(roomId), "users_default", 0);

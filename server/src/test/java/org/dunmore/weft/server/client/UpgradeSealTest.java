@@ -5,10 +5,12 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seals of one user in both an old room and its replacement. */
 @Tag("slow")
@@ -42,6 +44,45 @@ class UpgradeSealTest extends UpgradeFixture {
         putState(admin, newId, sealKey, "{'sealed':false}");
         assertMessageStatus(200);
         assertThat(readValue(newId, sealKey, "/sealed")).isEqualTo("false");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealedAdministratorCannotUpgrade(boolean isServerSealed) {
+        String otherId = createRoom(DEFAULT_VERSION, 100);
+        String key = "org.dunmore.weft.seal/"
+                + (isServerSealed ? "server:" + Identifiers.getServerName(admin.id) : "user:" + admin.id);
+        putState(creator, otherId, key, "{'sealed':true}");
+        federation.awaitQuiescence();
+
+        admin.post("/rooms/" + otherId + "/upgrade", "{'new_version':'" + DEFAULT_VERSION + "'}")
+                .assertError(403, "M_FORBIDDEN");
+        admin.put(
+                        "/rooms/" + otherId + "/state/m.room.tombstone",
+                        "{'replacement_room':'" + admin.createRoom("{}") + "'}")
+                .assertError(403, "M_FORBIDDEN");
+
+        putState(creator, otherId, key, "{'sealed':false}");
+        federation.awaitQuiescence();
+        admin.post("/rooms/" + otherId + "/upgrade", "{'new_version':'" + DEFAULT_VERSION + "'}")
+                .assertOk();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no seal binds the creator of the replacement", withExceptions = AssertionError.class)
+    void sealThatIsConcurrentWithAnUpgradeBindsTheUpgrader() {
+        String otherId = createRoom(DEFAULT_VERSION, 100);
+        federation.splitOff(north);
+        putState(creator, otherId, "org.dunmore.weft.seal/user:" + admin.id, "{'sealed':true}");
+        String replacementId = RoomUpgradeTest.upgradeRoom(admin, otherId);
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        String eventId = admin.sendText(replacementId, "text").getString("event_id");
+        federation.awaitQuiescence();
+
+        assertThat(member.get("/rooms/" + replacementId + "/event/" + eventId).status())
+                .isEqualTo(404);
     }
 
     @Test

@@ -17,79 +17,51 @@ import tools.jackson.databind.node.ObjectNode;
 record BackwardLevels(Room room, UpgradeGraph graph) {
     private static final WriteIndex.Key LEVELS_KEY = new WriteIndex.Key(EventTypes.POWER_LEVELS, "");
 
-    /** Returns the entry {@code users_default} if it differs between the rooms. */
-    List<LevelDocument.Entry> listDefaultEntries() {
-        return room.getCurrentState().getPowerLevels().getDefaultUserLevel()
-                        == getReplacement().getCurrentState().getPowerLevels().getDefaultUserLevel()
-                ? List.of()
-                : List.of(StateWrite.USERS_DEFAULT);
-    }
-
-    /** Returns the entries of the users above 0 or the default level in either room whose levels differ, or who are kicked from the replacement. */
-    List<LevelDocument.Entry> listUserEntries() {
+    /** Returns the users above the default level of either room whose levels differ, or who are kicked from the replacement. */
+    List<String> listUserIds() {
         PowerLevels levels = room.getCurrentState().getPowerLevels();
         PowerLevels newLevels = getReplacement().getCurrentState().getPowerLevels();
         return Stream.of(levels, newLevels)
-                .flatMap(listing -> listing.listUsersAbove(Long.MIN_VALUE).stream())
+                .flatMap(listing -> listing.listUsersAbove(listing.getDefaultUserLevel()).stream())
                 .distinct()
                 .filter(userId -> !levels.isCreator(userId) && !newLevels.isCreator(userId))
-                .filter(userId -> Stream.of(levels, newLevels)
-                        .anyMatch(listing -> listing.getUserLevel(userId) > Math.min(0, listing.getDefaultUserLevel())))
                 .filter(userId ->
                         levels.getUserLevel(userId) != newLevels.getUserLevel(userId) || findKick(userId) != null)
-                .map(userId -> new LevelDocument.Entry(LevelDocument.USERS, userId))
                 .toList();
     }
 
-    /** Returns the event that the old room needs for {@code entry}, or null. It never exceeds the level from before these copies. */
-    StateCopier.@Nullable Copy createCopy(LevelDocument.Entry entry) {
+    /** Returns the event that the old room needs for {@code userId}, or null. It never exceeds the level from before these copies. */
+    StateCopier.@Nullable Copy createCopy(String userId) {
+        LevelDocument.Entry entry = new LevelDocument.Entry(LevelDocument.USERS, userId);
         List<StateWrite> copies = listCurrentCopies(entry);
         if (copies.stream().anyMatch(copy -> !BackwardBans.isOwnCopy(graph, copy))) {
             // The author held events of the replacement that this server lacks.
             return null;
         }
-        long defaultLevel = room.getCurrentState().getPowerLevels().getDefaultUserLevel();
-        long level = readLevel(room.getCurrentFrontier(), entry);
-        StateWrite kick = isDefault(entry) ? null : findKick(entry.name());
-        if (kick != null) {
-            return level > defaultLevel ? createCopy(entry, defaultLevel, kick, false) : null;
-        }
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
+        long level = levels.getUserLevel(userId);
+        StateWrite kick = findKick(userId);
         StateWrite winner = graph.getMerger()
                 .mergeRegister(CopiedRegister.createForEntry(entry))
                 .winner();
-        if (winner == null && !isDefault(entry)) {
+        if (kick != null && level > levels.getDefaultUserLevel()) {
+            return createCopy(entry, levels.getDefaultUserLevel(), kick, false);
+        }
+        if (winner == null || kick != null) {
             return null;
         }
-        long mergedLevel = winner == null ? LevelDocument.getDefaultLevel(entry) : getWrittenLevel(winner, entry);
-        if (mergedLevel < level) {
+        if (winner.getPermissiveness() < level) {
             // An upgrade by hand can omit any user from the first levels.
-            return winner != null
-                            && winner.room().equals(getReplacement())
-                            && winner.event().getReplacedEvent() != null
-                    ? createCopy(entry, mergedLevel, winner, false)
+            return winner.room().equals(getReplacement()) && winner.event().getReplacedEvent() != null
+                    ? createCopy(entry, winner.getPermissiveness(), winner, false)
                     : null;
         }
         long restoredLevel = copies.isEmpty()
                 ? level
-                : Math.min(mergedLevel, readLevel(copies.getLast().event().getFrontierBefore(), entry));
-        StateWrite original = winner != null
-                ? winner
-                : new StateWrite(
-                        getReplacement(), getReplacement().getStateGraph().getEvent(0));
-        return restoredLevel > level ? createCopy(entry, restoredLevel, original, true) : null;
-    }
-
-    /** A user whose entry {@code write} removes also follows a later lowering of the default level. */
-    private long getWrittenLevel(StateWrite write, LevelDocument.Entry entry) {
-        return write.level() != null || isDefault(entry)
-                ? write.getPermissiveness()
                 : Math.min(
-                        write.getPermissiveness(),
-                        getReplacement().getCurrentState().getPowerLevels().getDefaultUserLevel());
-    }
-
-    private static boolean isDefault(LevelDocument.Entry entry) {
-        return entry.equals(StateWrite.USERS_DEFAULT);
+                        winner.getPermissiveness(),
+                        readLevel(copies.getLast().event().getFrontierBefore(), entry));
+        return restoredLevel > level ? createCopy(entry, restoredLevel, winner, true) : null;
     }
 
     /** Returns the kick by a user of the replacement that is in force there, or null. */
@@ -128,17 +100,13 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
     }
 
     private long readLevel(int frontier, LevelDocument.Entry entry) {
-        PowerLevels levels = room.getState(frontier).getPowerLevels();
-        return isDefault(entry) ? levels.getDefaultUserLevel() : levels.getUserLevel(entry.name());
+        return room.getState(frontier).getPowerLevels().getUserLevel(entry.name());
     }
 
     private StateCopier.Copy createCopy(
             LevelDocument.Entry entry, long level, StateWrite original, boolean isReversal) {
         ObjectNode content = LevelDocument.readNumericContent(room, room.getCurrentState());
         LevelDocument.setEntry(content, entry, level);
-        if (isDefault(entry) && !isReversal) {
-            addCreatorEntries(content);
-        }
         CopyMark mark = BackwardBans.createMark(
                 original, room.getCurrentState().get(EventTypes.POWER_LEVELS, ""), graph.getIndex(getReplacement()));
         return new StateCopier.Copy(
@@ -148,15 +116,6 @@ record BackwardLevels(Room room, UpgradeGraph graph) {
                 original.event().getId(),
                 original.event().getSender(),
                 isReversal);
-    }
-
-    /** The replacement's creators keep their level in the old room, because the upgrader writes its copies and exclusions. */
-    private void addCreatorEntries(ObjectNode content) {
-        PowerLevels levels = room.getCurrentState().getPowerLevels();
-        getReplacement().getCurrentState().getPowerLevels().listUsersAbove(PowerLevels.INFINITE - 1).stream()
-                .filter(userId -> !levels.listsUser(userId))
-                .forEach(userId -> LevelDocument.setEntry(
-                        content, new LevelDocument.Entry(LevelDocument.USERS, userId), levels.getDefaultUserLevel()));
     }
 
     private Room getReplacement() {

@@ -13,6 +13,7 @@ import java.util.stream.Gatherers;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -428,6 +429,7 @@ public final class RoomUpgrades {
     /** Prepares {@code room} for the tombstone with {@code content} that a client sends itself. */
     void prepareTombstone(Room room, String userId, ObjectNode content) {
         requireRightInReplacement(room, userId);
+        requireNoSeal(room, userId);
         RoomId successorId = UpgradeLinks.parseRoomId(
                 content.path(UpgradeLinks.REPLACEMENT_ROOM).stringValue(""));
         if (successorId != null && links.findTombstone(room) == null && UpgradeLinks.mayUpgrade(room, userId)) {
@@ -439,6 +441,21 @@ public final class RoomUpgrades {
         if (!UpgradeLinks.mayUpgrade(room, userId)) {
             throw MatrixException.createForbiddenError(
                     "the user's power level is below the level that m.room.tombstone requires");
+        }
+        requireNoSeal(room, userId);
+    }
+
+    /** The upgrader creates the replacement, where no seal can bind them. An automatic seal is never copied. */
+    private static void requireNoSeal(Room room, String userId) {
+        for (String stateKey : List.of(
+                StateChange.USER_SEAL_PREFIX + userId,
+                StateChange.SERVER_SEAL_PREFIX + Identifiers.getServerName(userId))) {
+            StateEvent event = room.getCurrentState().get(EventTypes.SEAL, stateKey);
+            StateWrite seal = event == null ? null : new StateWrite(room, event);
+            if (seal != null && seal.isBanOrSeal() && !seal.isAutomaticSeal()) {
+                throw MatrixException.createForbiddenError(
+                        "the seal " + stateKey + " forbids the user to upgrade the room");
+            }
         }
     }
 

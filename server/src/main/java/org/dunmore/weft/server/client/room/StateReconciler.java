@@ -278,11 +278,9 @@ final class StateReconciler {
                 return CompletableFuture.completedFuture(null);
             }
             BackwardLevels levels = new BackwardLevels(room, graph);
-            Consumer<LevelDocument.Entry> step = entry -> {
-                var _ = authorBackwardCopy(room, levels.createCopy(entry), upgraderId);
-            };
-            return runSteps(room, levels.listDefaultEntries(), step)
-                    .thenCompose(_ -> runSteps(room, levels.listUserEntries(), step));
+            return runSteps(room, levels.listUserIds(), userId -> {
+                var _ = authorBackwardCopy(room, levels.createCopy(userId), upgraderId);
+            });
         }
 
         /**
