@@ -75,6 +75,36 @@ prepare_rebuild() {
   sync --file-system disk
 }
 
+# Usage: start_rebuild FREE_KIB
+start_rebuild() {
+  prepare_rebuild
+  fallocate -l 1G disk/filler 2>/dev/null || true
+  truncate -s "-$1K" disk/filler
+  sync --file-system disk
+  spawn_server
+  wait_until is_listening_ended_or_full 2>/dev/null
+}
+
+start_paused_import() {
+  start_rebuild 1200
+  is_room_awaiting_import || fail_test "the room does not wait for space"
+  ! grep -q 'No space left' server.log || fail_test "the disk has filled"
+}
+
+# A login uses the reserve. The filler takes any space that the server has freed since the last call.
+fails_write_without_space() {
+  cat /dev/zero >>disk/filler || true
+  log_in $url sender 'a long password' >/dev/null || true
+  grep -q 'No space left' server.log
+}
+
+check_data_with_space() {
+  stop_jobs
+  rm disk/filler
+  start_server
+  check_data
+}
+
 mkdir disk
 mkfs.ext4 -q -m 0 disk.img 400M >/dev/null
 mount_disk
@@ -102,12 +132,7 @@ cp -a disk/data saved
 # From about 900 KiB on, the disk fills after the rebuild, or not at all. The import of the events must never fill it.
 for free_kib in 0 300 600 950 1000 1200; do
   echo "A rebuild has $free_kib KiB of free space."
-  prepare_rebuild
-  fallocate -l 1G disk/filler 2>/dev/null || true
-  truncate -s "-${free_kib}K" disk/filler
-  sync --file-system disk
-  spawn_server
-  wait_until is_listening_ended_or_full 2>/dev/null
+  start_rebuild $free_kib
   if ((free_kib > 600)) && is_room_awaiting_import && ! grep -q 'No space left' server.log; then
     echo "The import of the events waits for space."
     grep -q 'MiB free; refusing messages' server.log || fail_test "server.log does not report the lack of space"
@@ -117,11 +142,21 @@ for free_kib in 0 300 600 950 1000 1200; do
     ((free_kib < 1200)) || fail_test "the room does not wait for space, or the disk has filled"
     wait_until grep -q 'No space left' server.log
   fi
-  stop_jobs
-  rm disk/filler
-  start_server
-  check_data
+  check_data_with_space
 done
+
+for signal in TERM KILL; do
+  echo "The server gets SIG$signal while the import of the events waits for space."
+  start_paused_import
+  kill -s $signal "$server_pid"
+  wait "$server_pid" || true
+  check_data_with_space
+done
+
+echo "A write fails with ENOSPC after the rebuild, before the import of the events."
+start_paused_import
+wait_until fails_write_without_space 2>/dev/null
+check_data_with_space
 
 for pattern in '*.sst' '*.blob' '*.log' 'MANIFEST-*[0-9]' CURRENT CONFIRMED IDENTITY '*.copy'; do
   echo "Each read of $pattern fails."

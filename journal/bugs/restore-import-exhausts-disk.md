@@ -8,3 +8,4 @@
 - **Cost.** Until there is space, the affected rooms and the lists of rooms, which include `/sync`, get 503.
 - **The script that needed the bug** (DATA-58). The pause of the import was undone once, because `scripts/test-rebuild.sh` then got 503 for its room and found no "No space left" in the log. That 503 is correct, and came without the pause too: below the reserve, the salvaged events of a rebuild wait for space. The script had passed only because this import exhausted the disk. It now requires that a rebuild with 1,200 KiB free does not fill the disk, that the room waits, and that all messages return without a restart once there is space.
 - **A twin of the pause.** A tail that lacks its parents is opened in each pass, so a pause at its opening would withhold the lists of rooms after any restart on a full disk. The import pauses only once the pack's references are resolved (`tailThatLacksItsParentsDelaysNoRoomAfterARestartOnAFullDisk`).
+- **Two faults that the script had lost.** A reviewer found that, without the bug, no case filled the disk after the rebuild or stopped the server before the import. The script now fills the disk during the pause until a write fails with ENOSPC, and sends SIGTERM and SIGKILL during the pause. Each case then compares all messages.

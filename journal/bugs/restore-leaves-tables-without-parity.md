@@ -6,4 +6,4 @@
 - **Fix.** A restore that reduces the mirror writes the parity itself. It leaves the reserve of 64 MiB, or half of it if the disk is already below the reserve. The log says that parity exists only where it fits.
 - **Test.** `FullDiskRestartTest.tablesHaveParityAfterARestoreHasReducedTheMirror` and `parityOfARestoreLeavesTheReserveOrItsHalf`.
 - **Cost.** Such a restore reads the database once more, and needs 3% of its size.
-- **Limit.** A file whose parity does not fit gets it once 72 MiB are free. So does one for which the restore's copy of the uploads has taken the mirror's space.
+- **Limit.** A file whose parity does not fit gets it once 72 MiB are free. So does one for which the restore's copy of the uploads has taken the mirror's space. A start with 68 MiB free writes no missing parity: `FullDiskRestartTest.startAboveTheReserveWritesMissingParity` is expected to fail.

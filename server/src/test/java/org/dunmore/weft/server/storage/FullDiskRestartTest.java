@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A start on a full disk leaves each table with a copy or with parity. */
 class FullDiskRestartTest {
@@ -42,6 +43,27 @@ class FullDiskRestartTest {
 
         try (Database database = new Database(directory)) {
             database.getScrubber().maintainMirror(() -> (long) freeMib << 20);
+        }
+
+        assertTablesRepairable();
+    }
+
+    /** The mirror was reduced by an earlier process, which wrote no parity. */
+    @Test
+    @ExpectedToFail(
+            value = "only the process that has deleted a copy writes its parity on a nearly full disk",
+            withExceptions = AssertionError.class)
+    void startAboveTheReserveWritesMissingParity() throws IOException {
+        try (Database database = new Database(directory)) {
+            new RandomRows(new Random(1)).fillDatabase(database);
+            database.flushWriteAheadLog();
+        }
+        try (Mirror mirror = new Mirror(directory, _ -> {})) {
+            mirror.setReduced(true);
+        }
+
+        try (Database database = new Database(directory)) {
+            database.getScrubber().maintainMirror(() -> GroupCommitter.RESERVE_BYTES + (4 << 20));
         }
 
         assertTablesRepairable();
