@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -62,10 +63,15 @@ final class LogCompleteness {
 
     /** Returns whether all awaited servers have answered, or the wait for them has timed out. */
     boolean hasAllAnswers() {
+        return hasAllAnswersExcept(Set.of());
+    }
+
+    /** Like {@link #hasAllAnswers}, but does not await the servers of {@code exemptNames}, which must hold a log. */
+    boolean hasAllAnswersExcept(Set<String> exemptNames) {
         return recovery.hasTimedOut()
                 || (isCurrent()
                         && (trustsRoster() || !recovery.mayLackServers())
-                        && streamAwaitedNames().findAny().isEmpty());
+                        && streamAwaitedNames().allMatch(exemptNames::contains));
     }
 
     /** Returns whether the second stage continues. */

@@ -73,6 +73,9 @@ final class RoomArchive {
     /** The result of {@link #collectUnimportedRoomIds} while the disk is full. */
     private @Nullable Set<RoomId> unimportedRoomIds;
 
+    /** The rooms whose import a full disk has paused, until {@link #clearPausedRooms}. */
+    private final Set<RoomId> pausedRoomIds = new HashSet<>();
+
     private long lastRewriteMillis = Scheduler.DISTANT_PAST;
 
     RoomArchive(
@@ -150,13 +153,27 @@ final class RoomArchive {
 
     /** Returns whether a full disk has stopped the import, and no chunk on this disk adds to the room. */
     boolean isUnaffectedByPausedImport(RoomId roomId) {
-        if (storageAvailable.getAsBoolean()) {
-            return false;
-        }
+        return !storageAvailable.getAsBoolean() && !getUnimportedRoomIds().contains(roomId);
+    }
+
+    /** Returns whether a chunk on this disk adds to the room while the disk is full, or did so when the import paused. */
+    boolean isAffectedByPausedImport(RoomId roomId) {
+        return (storageAvailable.getAsBoolean() ? pausedRoomIds : getUnimportedRoomIds()).contains(roomId);
+    }
+
+    void recordPausedRooms() {
+        pausedRoomIds.addAll(getUnimportedRoomIds());
+    }
+
+    void clearPausedRooms() {
+        pausedRoomIds.clear();
+    }
+
+    private Set<RoomId> getUnimportedRoomIds() {
         if (unimportedRoomIds == null) {
             unimportedRoomIds = collectUnimportedRoomIds();
         }
-        return !unimportedRoomIds.contains(roomId);
+        return unimportedRoomIds;
     }
 
     private Set<RoomId> collectUnimportedRoomIds() {
@@ -271,6 +288,9 @@ final class RoomArchive {
         }
         for (int step = 0; step < STEPS_PER_TASK && hasWork(); step++) {
             if (!storageAvailable.getAsBoolean() && (importer.needsStorage() || !importer.hasWork())) {
+                if (importer.hasWork()) {
+                    recordPausedRooms();
+                }
                 alarm.wakeAfter(STORAGE_POLL_MILLIS);
                 return;
             } else if (importer.hasWork()) {

@@ -153,7 +153,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         recovery.setServerLogPredicates(this::isReturning, this::mayRowsReturn);
         recovery.setHolderPredicate(peer -> roomServers.mayContainName(peer.getName()) || mayLackRows());
         recovery.setArchivedRoomPredicate(this::mayLackChunks);
-        recovery.setTailImportPredicate(archive::isImportingTail);
+        recovery.setTailImportPredicate(this::awaitsImport);
         recovery.setLossListener(alarm::wakeNow);
         store.setLossPredicate(() -> recovery.isLossSuspected() && !isVerified());
         archive.startArchiving();
@@ -204,7 +204,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     @Override
     public boolean areRoomsReady() {
-        return !isSearching() && !awaitsAnyReplica(true) && !archive.isImporting() && !isMergingRooms();
+        return !isSearching() && !awaitsAnyReplica(true) && !hasImportWork();
     }
 
     @Override
@@ -230,6 +230,24 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             return !completeness.hasAllAnswers() || hasUnreturnedRecords() || !areRoomsReady();
         }
         return lockedLogs.hasLockedLog() || (!recovery.isLossSuspected() && isSearching());
+    }
+
+    @Override
+    public boolean mayLackPasswords() {
+        return mayLackRows() && (peers.isStorageAvailable() || !hasReturnedRows());
+    }
+
+    /** Returns whether the first stage of {@link LogCompleteness} awaits only chunks. */
+    private boolean hasReturnedRows() {
+        Set<String> returnedNames = replicas.values().stream()
+                .filter(replica -> replica.hasReturned(false))
+                .map(replica -> replica.peer.getName())
+                .collect(Collectors.toSet());
+        return completeness.isIncomplete()
+                && completeness.hasAllAnswersExcept(returnedNames)
+                && !lockedLogs.hasLockedLog()
+                && areRowsReady()
+                && replicas.values().stream().noneMatch(replica -> replica.isReturning(false));
     }
 
     @Override
@@ -313,8 +331,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     private boolean isReturning() {
         return hasUnreturnedRecords()
-                || archive.isImporting()
-                || isMergingRooms()
+                || hasImportWork()
                 || completeness.listAwaitedNames().stream()
                         .map(peers.getDirectory()::findPeer)
                         .anyMatch(peer -> peer != null && peer.isConnected());
@@ -334,6 +351,15 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         recovery.detectReturnedEvents(lastSource, roomId);
     }
 
+    /** A room with another server waits too, because its tail may hold a redaction or a ban that no member has. */
+    private boolean awaitsImport(RoomId roomId) {
+        return archive.isImportingTail(roomId) || (hasImportWork() && archive.isAffectedByPausedImport(roomId));
+    }
+
+    private boolean hasImportWork() {
+        return archive.isImporting() || isMergingRooms();
+    }
+
     /** Returns whether the inbox may hold chunks of rooms or of to-device messages. */
     private boolean isMergingRooms() {
         return mergingInbox && !Boolean.TRUE.equals(inboxHasOnlyUploads);
@@ -345,6 +371,9 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         if (mergingInbox) {
             if (!hasStorage && inboxHasOnlyUploads == null) {
                 inboxHasOnlyUploads = LogInbox.streamChunkKeys(store).allMatch(Table.UPLOAD_CHUNKS::containsKey);
+            }
+            if (!hasStorage && isMergingRooms()) {
+                archive.recordPausedRooms();
             }
             scheduler.scheduleAction(scheduler.getNow() + (hasStorage ? 1 : BUSY_INTERVAL_MILLIS), this::mergeInbox);
         }
@@ -445,6 +474,9 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 busy = true;
                 requestConnection(replica.peer);
             }
+        }
+        if (!hasImportWork()) {
+            archive.clearPausedRooms();
         }
         updateCompleteness();
         if (store.getIndex().getRecordCount() > 0 && peers.isStorageAvailable()) {

@@ -22,6 +22,11 @@ public interface ServerLogGate {
      */
     boolean mayLackRows();
 
+    /** Like {@link #mayLackRows}, but false on a full disk once the rows have returned, because the rooms then wait for space. */
+    default boolean mayLackPasswords() {
+        return mayLackRows();
+    }
+
     /** Like {@link #mayLackRows}, but only if this disk is known to be an old or empty one, so that its lists are probably short. */
     default boolean hasOutdatedLists() {
         return mayLackRows();

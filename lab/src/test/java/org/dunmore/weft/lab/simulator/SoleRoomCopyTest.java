@@ -10,10 +10,12 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The events that no other server holds are in the server log. */
 class SoleRoomCopyTest {
@@ -255,6 +257,103 @@ class SoleRoomCopyTest {
         fixture.awaitEvent(0, lastId);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sharedRoomWaitsUntilThePausedImportOfItsTailHasEnded(boolean isKeptByRestore) {
+        Fixture fixture = createReplicatedFixture();
+        RoomId otherRoomId = simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
+        EventId lastId = restoreBeforeTail(fixture, isKeptByRestore);
+        int backupLength = fixture.getRoom(0).getLength();
+        if (!isKeptByRestore) {
+            simulation.runUntil(
+                    () -> fixture.getRoom(0).getLength() > backupLength, 60_000, () -> "the import has not started");
+        }
+
+        server.getProcess().setStorageAvailable(false);
+        simulation.runFor(120_000);
+
+        RoomRecovery recovery = server.getNode().getRecovery();
+        assertThat(fixture.hasEvent(0, lastId)).isFalse();
+        assertThat(recovery.isServing(fixture.roomId())).isFalse();
+        assertThat(recovery.isServing(otherRoomId)).isTrue();
+        server.getProcess().setStorageAvailable(true);
+        simulation.runUntil(() -> recovery.isServing(fixture.roomId()), 60_000, () -> "the room still waits");
+        assertThat(fixture.hasEvent(0, lastId)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a full disk fetches no chunks, and only a chunk on this disk makes its room wait",
+            withExceptions = AssertionError.class)
+    void roomWaitsForATailThatAFullDiskCannotFetch() {
+        Fixture fixture = createReplicatedFixture();
+        EventId lastId = restoreBeforeTail(fixture, false);
+
+        server.getProcess().setStorageAvailable(false);
+        simulation.runFor(120_000);
+
+        assertThat(fixture.hasEvent(0, lastId) || !server.getNode().getRecovery().isServing(fixture.roomId()))
+                .as("the room has its tail, or waits")
+                .isTrue();
+    }
+
+    /** Starts from a backup that lacks a tail of 5,000 events, while the other member is down. Returns the tail's last event. */
+    private EventId restoreBeforeTail(Fixture fixture, boolean isKeptByRestore) {
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        fixture.getServer(1).kill();
+        EventId lastId = fixture.sendMessages(0, 5000);
+        simulation.runFor(120_000);
+        server.kill();
+        SimulatedServer.Snapshot replaced = server.takeSnapshot();
+        server.restoreBackup(backup);
+        if (isKeptByRestore) {
+            server.salvageLog(replaced);
+        }
+        server.start();
+        return lastId;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void passwordsWaitOnlyForTheRowsOfEachReplicaOnAFullDisk(boolean isReplicaDown) {
+        pauseImportAfterWipe(isReplicaDown);
+
+        assertThat(owner.getLog().areRoomsReady()).isFalse();
+        assertThat(owner.getLog().mayLackPasswords()).isEqualTo(isReplicaDown);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the rows count as incomplete until the rooms are imported, so lists of devices and key backups wait",
+            withExceptions = AssertionError.class)
+    void rowsAreCompleteWhileAFullDiskPausesTheImport() {
+        pauseImportAfterWipe(false);
+
+        assertThat(owner.getLog().mayLackRows()).isFalse();
+    }
+
+    private void pauseImportAfterWipe(boolean isReplicaDown) {
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        fixture.sendMessages(0, 5000);
+        simulation.runFor(30_000);
+        owner.awaitReplication(60_000);
+        assertThat(owner.listHolders()).hasSize(2);
+        if (isReplicaDown) {
+            simulation.getServer(2).kill();
+        }
+        server.kill();
+        server.wipeDisk();
+        server.start();
+        simulation.runUntil(
+                () -> server.getNode().getRooms().findRoom(fixture.roomId()) != null,
+                60_000,
+                () -> "the import has not started");
+
+        server.getProcess().setStorageAvailable(false);
+        simulation.runFor(120_000);
+    }
+
     @Test
     void tailThatLacksItsParentsDelaysNoRoomAfterARestartOnAFullDisk() {
         Fixture fixture = createReplicatedFixture();
@@ -279,6 +378,7 @@ class SoleRoomCopyTest {
 
         assertThat(fixture.hasEvent(0, tailId)).isFalse();
         assertThat(owner.getLog().areRoomsReady()).isTrue();
+        assertThat(server.getNode().getRecovery().isServing(fixture.roomId())).isTrue();
         server.getProcess().setStorageAvailable(true);
         fixture.getServer(1).start();
         fixture.awaitEvent(0, tailId);

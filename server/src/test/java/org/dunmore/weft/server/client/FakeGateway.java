@@ -61,6 +61,7 @@ final class FakeGateway implements RoomGateway {
     boolean logVerified = true;
     boolean mayLackRows;
     boolean mayRowsReturn;
+    boolean hasReturnedPasswords;
     boolean awaitsRecoveryKey;
     final Set<String> unverifiedFileIds = new HashSet<>();
     final List<Runnable> completionListeners = new ArrayList<>();
@@ -147,6 +148,11 @@ final class FakeGateway implements RoomGateway {
                 boolean hasLoss =
                         recovery.isLossSuspected() || recovery.getStatus().recovering();
                 return mayLackRows || (hasLoss && (recovery.mayLackEvents(null) || !recovery.isReady(null)));
+            }
+
+            @Override
+            public boolean mayLackPasswords() {
+                return mayLackRows() && !hasReturnedPasswords;
             }
 
             @Override

@@ -10,6 +10,8 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.DataLoss;
+import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +91,32 @@ class IncompleteLogTest {
         assertThat(restored.gateway.mailbox.handler.acceptsPayloads("c.test")).isTrue();
         restored.gateway.returnRecords(restored, lost.store);
         assertThat(restored.gateway.mailbox.handler.acceptsPayloads("b.test")).isTrue();
+    }
+
+    @Test
+    void returnedPasswordWorksBeforeTheLogIsComplete() {
+        ApiFixture.submitToLoop(() -> lost.api.getAccounts().createUser("cy", "password"))
+                .join();
+        MemoryStore emptyDisk = new MemoryStore();
+        new DataLoss(DataLoss.Cause.EMPTY_DIRECTORY, 0).writeTo(emptyDisk);
+        ApiFixture wiped = new ApiFixture(lost, emptyDisk);
+        ApiFixture.runOnLoop(() -> {
+            wiped.gateway.mayLackRows = true;
+            wiped.gateway.recovery = new FinishedRecovery() {
+                @Override
+                public RecoveryStatus getStatus() {
+                    return new RecoveryStatus(DataLoss.readFrom(emptyDisk), true, 0, 0, List.of());
+                }
+            };
+            wiped.restartServer();
+            wiped.addReplacedLog(lost.store, wiped.store);
+            LogInbox.mergeRecords(wiped.gateway.replicatedStore);
+        });
+        wiped.logIn("cy", "password").assertError(503, CATCHING_UP);
+
+        ApiFixture.runOnLoop(() -> wiped.gateway.hasReturnedPasswords = true);
+
+        wiped.logIn("cy", "password").assertOk();
     }
 
     @Test

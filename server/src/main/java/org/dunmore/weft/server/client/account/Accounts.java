@@ -415,7 +415,7 @@ public final class Accounts {
      * hold its replacement.
      */
     void requireCurrentPassword(String userId) {
-        Long wipeMillis = mayLackUsers() ? unverifiedAccounts.findWipeMillis() : null;
+        Long wipeMillis = context.gateway().getServerLog().mayLackPasswords() ? unverifiedAccounts.findWipeMillis() : null;
         JsonNode passwordHash = findPasswordHash(userId);
         if (wipeMillis != null
                 && passwordHash != null
