@@ -91,11 +91,14 @@ start_paused_import() {
   ! grep -q 'No space left' server.log || fail_test "the disk has filled"
 }
 
-# A login uses the reserve. The filler takes any space that the server has freed since the last call.
-fails_write_without_space() {
-  cat /dev/zero >>disk/filler || true
-  log_in $url sender 'a long password' >/dev/null || true
-  grep -q 'No space left' server.log
+# Logins use the reserve, and about 30 fill the last block of the write-ahead log. The filler takes any space that is freed.
+log_in_until_write_fails() {
+  local count
+  for ((count = 0; count < 300; count++)); do
+    cat /dev/zero >>disk/filler 2>/dev/null || true
+    log_in $url sender 'a long password' &>/dev/null || return 0
+  done
+  fail_test "300 logins have succeeded without free space"
 }
 
 check_data_with_space() {
@@ -155,7 +158,8 @@ done
 
 echo "A write fails with ENOSPC after the rebuild, before the import of the events."
 start_paused_import
-wait_until fails_write_without_space 2>/dev/null
+log_in_until_write_fails
+wait_until grep -q 'cannot write to .*No space left' server.log
 check_data_with_space
 
 for pattern in '*.sst' '*.blob' '*.log' 'MANIFEST-*[0-9]' CURRENT CONFIRMED IDENTITY '*.copy'; do
