@@ -292,7 +292,8 @@ class SoleRoomCopyTest {
         server.getProcess().setStorageAvailable(false);
         simulation.runFor(120_000);
 
-        assertThat(fixture.hasEvent(0, lastId) || !server.getNode().getRecovery().isServing(fixture.roomId()))
+        assertThat(fixture.hasEvent(0, lastId)
+                        || !server.getNode().getRecovery().isServing(fixture.roomId()))
                 .as("the room has its tail, or waits")
                 .isTrue();
     }
@@ -325,7 +326,8 @@ class SoleRoomCopyTest {
 
     @Test
     @ExpectedToFail(
-            value = "the rows count as incomplete until the rooms are imported, so lists of devices and key backups wait",
+            value =
+                    "the rows count as incomplete until the rooms are imported, so lists of devices and key backups wait",
             withExceptions = AssertionError.class)
     void rowsAreCompleteWhileAFullDiskPausesTheImport() {
         pauseImportAfterWipe(false);

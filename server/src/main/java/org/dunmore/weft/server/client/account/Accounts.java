@@ -415,7 +415,8 @@ public final class Accounts {
      * hold its replacement.
      */
     void requireCurrentPassword(String userId) {
-        Long wipeMillis = context.gateway().getServerLog().mayLackPasswords() ? unverifiedAccounts.findWipeMillis() : null;
+        Long wipeMillis =
+                context.gateway().getServerLog().mayLackPasswords() ? unverifiedAccounts.findWipeMillis() : null;
         JsonNode passwordHash = findPasswordHash(userId);
         if (wipeMillis != null
                 && passwordHash != null
