@@ -1,19 +1,27 @@
 package org.dunmore.weft.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import java.util.List;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A later copy in a replacement changes no verdict on a change of the old room. */
 @Tag("slow")
 class UpgradeLaterCopyTest extends UpgradeFixture {
+    private static final String JOIN_RULES = "m.room.join_rules";
+
     private final String firstId = createRoom(DEFAULT_VERSION, 100);
 
     @ParameterizedTest
@@ -118,6 +126,120 @@ class UpgradeLaterCopyTest extends UpgradeFixture {
         guest.changeMembership(oldId, "ban", member.id).assertOk();
 
         assertMembership(newId, member, "join");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"canceled,invite,ban", "revoked,invite,ban", "canceled,public,leave", "revoked,public,leave"})
+    void undoneInvitePermitsAnUnbanOnlyIfItsJoinRemains(String variant, String joinRule, String expectedMembership) {
+        User helper = west.registerUser("helper");
+        User returningUser = west.registerUser("returning");
+        for (User user : List.of(helper, returningUser)) {
+            addMember(user, firstId);
+            setLevel(creator, firstId, user, 50);
+        }
+        setThreshold(creator, firstId, "invite", 50);
+        putState(creator, firstId, JOIN_RULES, "{'join_rule':'%s'}".formatted(joinRule));
+        creator.changeMembership(firstId, "ban", member.id).assertOk();
+        settleRooms();
+        if (variant.equals("revoked")) {
+            federation.splitOff(north);
+        }
+        String newId = upgradeRoom(creator, firstId);
+        federation.awaitQuiescence();
+        returningUser.post("/rooms/" + newId + "/leave", "{}").assertOk();
+        federation.awaitQuiescence();
+        federation.splitOff(north);
+        helper.changeMembership(newId, "invite", returningUser.id).assertOk();
+        returningUser.joinRoom(newId).assertOk();
+        returningUser.changeMembership(firstId, "unban", member.id).assertOk();
+        setLevel(admin, variant.equals("revoked") ? firstId : newId, helper, 0);
+        federation.awaitQuiescence();
+
+        assertMembership(newId, returningUser, joinRule.equals("public") ? "join" : "leave");
+        assertMembership(newId, member, expectedMembership);
+    }
+
+    @Test
+    void promotionInTheOldRoomRevivesNoRefusedUnban() {
+        creator.changeMembership(firstId, "ban", member.id).assertOk();
+        String newId = upgradeAndSettle(firstId);
+        setThreshold(creator, newId, "ban", 75);
+        settleRooms();
+        moderator.changeMembership(firstId, "unban", member.id).assertOk();
+        assertMembership(newId, member, "ban");
+        setLevel(creator, firstId, moderator, 75);
+
+        assertMembership(newId, member, "ban");
+        awaitLevel(newId, moderator, "75");
+    }
+
+    @Test
+    void higherDefaultLevelRevivesNoRefusedInvite() {
+        User invitee = east.registerUser("invitee");
+        addMember(guest, firstId);
+        federation.splitOff(east);
+        String newId = upgradeRoom(creator, firstId);
+        setThreshold(creator, newId, "invite", 10);
+        guest.changeMembership(firstId, "invite", invitee.id).assertOk();
+        assertMembership(newId, invitee, "");
+        setThreshold(creator, newId, "users_default", 10);
+
+        assertMembership(newId, invitee, "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void openingOfAReplacedRoomAdmitsNobodyToItsReplacement(boolean isOpenedBeforeHeal) {
+        putState(creator, firstId, JOIN_RULES, "{'join_rule':'public'}");
+        settleRooms();
+        federation.splitOff(east);
+        String middleId = upgradeRoom(creator, firstId);
+        putState(creator, middleId, JOIN_RULES, "{'join_rule':'invite'}");
+        guest.joinRoom(firstId).assertOk();
+        if (!isOpenedBeforeHeal) {
+            settleRooms();
+        }
+        String lastId = upgradeRoom(creator, middleId);
+        federation.awaitQuiescence();
+        putState(creator, middleId, JOIN_RULES, "{'join_rule':'public'}");
+
+        assertMembership(lastId, guest, "");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"same_event,join", "later_event,join", "listed_again,ban"})
+    void moderatorWithoutAnEntryLosesTheFormerDefaultLevel(String variant, String expectedMembership) {
+        setLevel(creator, firstId, member, 0);
+        setLevel(creator, firstId, moderator, 75);
+        setThreshold(creator, firstId, "users_default", 50);
+        String newId = upgradeAndSettle(firstId);
+        leaveRoom(creator, firstId);
+        ObjectNode levels = (ObjectNode) getState(creator, newId, EventTypes.POWER_LEVELS);
+        levels.withObjectProperty("users").remove(moderator.id);
+        levels.put("users_default", variant.equals("same_event") ? 0 : 50);
+        putState(creator, newId, EventTypes.POWER_LEVELS, levels.toString());
+        if (variant.equals("listed_again")) {
+            setLevel(creator, newId, moderator, 75);
+        }
+        setThreshold(creator, newId, "users_default", 0);
+        settleRooms();
+        moderator.changeMembership(firstId, "ban", member.id).assertOk();
+
+        assertMembership(newId, member, expectedMembership);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the middle room has no copy of the ban", withExceptions = AssertionError.class)
+    void bannedModeratorBansNobodyThroughTheMiddleRoom() {
+        leaveRoom(admin, firstId);
+        String middleId = upgradeAndSettle(firstId);
+        String lastId = upgradeAndSettle(middleId);
+        leaveRoom(creator, middleId);
+        creator.changeMembership(firstId, "ban", moderator.id).assertOk();
+        assertMembership(lastId, moderator, "ban");
+        var _ = moderator.changeMembership(middleId, "ban", member.id);
+
+        assertMembership(lastId, member, "join");
     }
 
     private String upgradeAndSettle(String roomId) {

@@ -141,7 +141,7 @@ final class CopySource {
         StateEvent joinRule = before.get(EventTypes.JOIN_RULES, "");
         List<StateWrite> userRules =
                 target.streamUserWrites(EventTypes.JOIN_RULES, "").toList();
-        return decisions.getLatestState(userRules.stream()).getJoinRule().equals("public")
+        return target.isPublicForSuccessors(decisions.getLatestState(userRules.stream()))
                 || (joinRule != null
                         && before.getJoinRule().equals("public")
                         && userRules.stream().noneMatch(decisions::isBinding)
@@ -164,7 +164,8 @@ final class CopySource {
         if (lastWrite != null && lastWrite.admitsUser() && wasPresent) {
             return true;
         }
-        boolean hadLeft = lastWrite != null && !lastWrite.admitsUser() && !wasPresent;
+        boolean hadLeft =
+                lastWrite != null && !lastWrite.admitsUser() && (!wasPresent || decisions.isAdmissionUndone(userId));
         if (hadLeft && !decisions.hasConcurrentDecision(userWrites)) {
             return false;
         }
@@ -187,22 +188,36 @@ final class CopySource {
     /** Returns the lowest level that a user has set in the replacement, or else that of a creator or of an accepted grant. */
     private long getSenderLevel(StateEvent event, RoomState before, TargetDecisions decisions) {
         LevelDocument.Entry entry = new LevelDocument.Entry(LevelDocument.USERS, event.getSender());
-        long latestLevel = decisions.readLevel(
-                createLevelRequirement(event.getSender()), decisions.getLatestState(target.streamUserLevels(entry)));
+        Requirement requirement = createLevelRequirement(event.getSender());
+        // The latest state has later promotions, and the state before the copy has grants that were refused since.
+        long heldLevel = Math.min(
+                decisions.readLevel(requirement, decisions.getLatestState(target.streamUserLevels(entry))),
+                decisions.readLevel(requirement, decisions.getStateBeforeCopy()));
         PowerLevels usedLevels = before.getPowerLevels();
         LevelDocument.Entry usedEntry = usedLevels.listsUser(event.getSender()) ? entry : StateWrite.USERS_DEFAULT;
-        return Stream.of(entry, usedEntry)
-                .distinct()
-                .flatMap(target::streamUserLevels)
-                .filter(decisions::isBinding)
+        List<StateWrite> entryWrites =
+                target.streamUserLevels(entry).filter(decisions::isBinding).toList();
+        Stream<StateWrite> defaultWrites = target.streamUserLevels(StateWrite.USERS_DEFAULT)
+                .filter(write -> !usedEntry.equals(entry) || appliesAfterRemoval(write, entry, entryWrites))
+                .filter(decisions::isBinding);
+        return Stream.concat(entryWrites.stream(), defaultWrites)
                 .mapToLong(StateWrite::getPermissiveness)
                 .min()
                 .orElseGet(() -> {
                     long usedLevel = usedLevels.getUserLevel(event.getSender());
-                    return usedLevel <= latestLevel || usedLevels.isCreator(event.getSender())
-                            ? Math.max(usedLevel, latestLevel)
-                            : Math.max(latestLevel, getGrantedLevel(usedEntry, event, decisions));
+                    return usedLevel <= heldLevel || usedLevels.isCreator(event.getSender())
+                            ? Math.max(usedLevel, heldLevel)
+                            : Math.max(heldLevel, getGrantedLevel(usedEntry, event, decisions));
                 });
+    }
+
+    /** Returns whether {@code defaultWrite} sets the level of the user of {@code entry}, which one of {@code entryWrites} has removed. */
+    private static boolean appliesAfterRemoval(
+            StateWrite defaultWrite, LevelDocument.Entry entry, List<StateWrite> entryWrites) {
+        return entryWrites.stream()
+                        .anyMatch(write -> write.level() == null
+                                && write.isIncludedIn(defaultWrite.event().getFrontierAfter()))
+                && defaultWrite.selectEntry(entry).level() == null;
     }
 
     /** Returns the level that {@code entry} gives before {@code event}, without the writes that are refused or revoked. */

@@ -54,6 +54,27 @@ final class CopyTarget {
                 : Stream.empty();
     }
 
+    /** Returns whether {@code state} is public, also without the join rules that follow this room's own upgrade. */
+    boolean isPublicForSuccessors(RoomState state) {
+        RoomState earlier = state;
+        while (earlier.getJoinRule().equals("public")) {
+            StateEvent rule = Objects.requireNonNull(earlier.get(EventTypes.JOIN_RULES, ""));
+            if (index.concernsSuccessor(new StateWrite(room, rule))) {
+                return true;
+            }
+            earlier = room.getState(rule.getFrontierBefore());
+        }
+        return false;
+    }
+
+    boolean isCopy(StateWrite write) {
+        return index.isCopy(write);
+    }
+
+    boolean isValid(StateWrite write) {
+        return index.isValid(write);
+    }
+
     /** Returns whether the state from which this room was created had {@code write}, or a copy of it. */
     boolean inheritsWrite(StateWrite write) {
         return inheritsEvent(write, earlier -> earlier.streamCopies(write));

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.server.client.levels.LevelDocument;
@@ -56,6 +57,15 @@ record TargetDecisions(CopyTarget target, @Nullable StateWrite copy, Predicate<S
     RoomState getStateBeforeCopy() {
         return target.room.getState(
                 copy == null ? target.room.getCurrentFrontier() : copy.event().getFrontierBefore());
+    }
+
+    /** Returns whether the state before the copy admits {@code userId} only by a user's invite or join that is canceled or revoked. */
+    boolean isAdmissionUndone(String userId) {
+        StateEvent member = getStateBeforeCopy().get(EventTypes.MEMBER, userId);
+        return member != null
+                && Stream.of(StateWrite.findAdmission(member), member)
+                        .map(event -> new StateWrite(target.room, event))
+                        .allMatch(write -> !target.isCopy(write) && (!target.isValid(write) || isRevoked(write)));
     }
 
     /** Returns whether one of {@code decisions} binds, and is concurrent with the copy. */
