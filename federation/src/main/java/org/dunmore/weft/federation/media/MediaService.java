@@ -489,6 +489,9 @@ public final class MediaService {
             boolean endsRetention = context.files().isRetained(id)
                     && streamLocalSenders(id).noneMatch(sender -> sender.equals(uploader));
             if ((!isCited || endsRetention) && uploader != null && mayLackCitations.test(id)) {
+                if (!isCited) {
+                    uncitedFiles.recordDeferredErasure(id);
+                }
                 deferredDeletions.add(id);
                 deletionAlarm.wakeAfter(DELETION_RETRY_MILLIS);
                 return;
