@@ -55,9 +55,18 @@ public final class ErasureCodes {
 
     /** Records that the operator has erased {@code erasedEvent}, and accepts its code. */
     public void recordErasure(RoomId roomId, StoredEvent erasedEvent) {
+        storeCode(roomId, createCode(erasedEvent));
+    }
+
+    /** The same for an event that the room lacks. Its remnant must be verifiable, as that of any event with a proof is. */
+    public void recordErasure(RoomId roomId, EventId erasedId) {
+        storeCode(roomId, erasedId.toString());
+    }
+
+    private void storeCode(RoomId roomId, String code) {
         ByteWriter value = new ByteWriter();
         roomId.write(value);
-        store.put(createKey(createCode(erasedEvent)), value.toByteArray());
+        store.put(createKey(code), value.toByteArray());
     }
 
     /** Visits the events of {@link #recordErasure} whose row key starts with {@code keyPrefix}. */

@@ -318,12 +318,8 @@ public final class Eraser {
     }
 
     private ProofPublisher.@Nullable Request evaluateRedaction(Room room, StoredEvent redaction) {
-        Redactions redactions = views.apply(room).getRedactions();
-        StoredEvent target = redactions.findLatestTarget(redaction);
-        if (target == null
-                || !target.isErasable()
-                || !target.hasVerifiableRemnant()
-                || target.getErasureProof() != null) {
+        StoredEvent target = findUnerasedTarget(room, redaction);
+        if (target == null) {
             return null;
         }
         boolean ownTarget = signer.maySign(room, target);
@@ -352,6 +348,19 @@ public final class Eraser {
                 target,
                 delayMillis,
                 context.rooms().canMerge(room) ? null : () -> eraseWithoutEvent(room, redaction, target));
+    }
+
+    /** Returns the latest copy, and after its erasure each other duplicate of a state event. An origin that has deleted the room knows of none. */
+    private @Nullable StoredEvent findUnerasedTarget(Room room, StoredEvent redaction) {
+        Redactions redactions = views.apply(room).getRedactions();
+        StoredEvent latest = redactions.findLatestTarget(redaction);
+        Stream<StoredEvent> targets = latest != null && latest.isState() && latest.getErasureProof() != null
+                ? redactions.listTargets(redaction).stream()
+                : Stream.ofNullable(latest);
+        return targets.filter(target ->
+                        target.isErasable() && target.hasVerifiableRemnant() && target.getErasureProof() == null)
+                .findFirst()
+                .orElse(null);
     }
 
     private void requestIfApplied(Room room, StoredEvent redaction, StoredEvent target) {

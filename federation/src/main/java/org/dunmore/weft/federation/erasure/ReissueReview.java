@@ -3,12 +3,14 @@ package org.dunmore.weft.federation.erasure;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Replacement;
 import org.dunmore.weft.core.graph.Room;
@@ -70,6 +72,7 @@ final class ReissueReview {
     void requestReview(Room room) {
         RoomReview review = reviews.computeIfAbsent(room, RoomReview::new);
         review.isRequested = true;
+        review.erasedStateCount = 0;
         review.alarm.wakeAfter(REVIEW_DELAY_MILLIS);
     }
 
@@ -78,13 +81,14 @@ final class ReissueReview {
         final Alarm alarm = new Alarm(context.scheduler(), () -> jobs.addJob(this));
         boolean isRequested;
 
+        /** The number of state events at the last search for erasable originals during a recovery, or 0 after a request. */
+        int erasedStateCount;
+
         private final Room room;
         private final Replacements replacements;
 
         /** Null between two passes. */
         private @Nullable EventId lastId;
-
-        private int erasedStateCount;
 
         RoomReview(Room room) {
             this.room = room;
@@ -160,10 +164,21 @@ final class ReissueReview {
         /** A merge can cancel whatever hides or replaces a state original, so it keeps its text as long as its copy does. */
         private void eraseIfCopyIsErased(StateEvent event) {
             EventId copyId = requireNonNull(findCopyId(event.getId()));
-            if (copyId.equals(event.getId())
-                    || room.getEvent(room.findPosition(copyId)).getErasureProof() != null) {
-                eraseEvent(room.getEvent(event.getPosition()));
+            StoredEvent original = room.getEvent(event.getPosition());
+            StoredEvent copy = room.getEvent(room.findPosition(copyId));
+            if (copyId.equals(event.getId()) || copy.getErasureProof() != null || isCopyOfRemnant(copy, original)) {
+                eraseEvent(original);
             }
+        }
+
+        /** A rebuild sends only the remnant of a redacted state event again, and that copy has no proof. */
+        private static boolean isCopyOfRemnant(StoredEvent copy, StoredEvent original) {
+            return copy.getSender().equals(original.getSender()) && !hasErasableText(copy) && hasErasableText(original);
+        }
+
+        private static boolean hasErasableText(StoredEvent event) {
+            EventBody body = event.getLocalBody();
+            return !Arrays.equals(body.content(), body.eraseContent(null).content());
         }
 
         /** Sends the last edit of an erased original again, and erases all. Returns false while the index of edits is behind. */

@@ -237,6 +237,13 @@ public final class EventReissuer {
             return null;
         }
         abandonedCount++;
+        if (isLocal
+                && body.isState()
+                && body.erasure() != null
+                && body.erasure().proof() != null) {
+            // Its erasure event is dropped, and no copy shows that the text is erased.
+            context.rooms().getErasureCodes().recordErasure(room.getId(), event.id());
+        }
         SalvagedEvent abandoned = salvaged.replaceEvent(event.replaceBody(body))
                 .markAbandoned(AbandonedRestrictions.findLastReplacement(room, body), isCanceled);
         StoredEvent leave = abandoned.isAccepted() && mayReplaceState(salvaged) ? authorLeave(body) : null;
