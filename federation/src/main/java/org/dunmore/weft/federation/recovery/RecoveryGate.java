@@ -34,6 +34,9 @@ public interface RecoveryGate {
      */
     boolean mayLackEvents(@Nullable RoomId roomId);
 
+    /** Returns whether any server may still return a room, also one whose members no replica had learned before the loss. */
+    boolean mayLackRooms();
+
     /** Completes with true once {@code condition}, which depends on the recovery, holds, or with false after {@code timeoutMillis}. */
     CompletableFuture<Boolean> awaitCondition(BooleanSupplier condition, long timeoutMillis);
 

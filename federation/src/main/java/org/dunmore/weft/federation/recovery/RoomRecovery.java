@@ -288,6 +288,11 @@ public final class RoomRecovery implements RecoveryGate {
     }
 
     @Override
+    public boolean mayLackRooms() {
+        return !uncomparedPeers.hasTimedOut() && hasUncomparedPeer();
+    }
+
+    @Override
     public RecoveryStatus getStatus() {
         return new RecoveryStatus(
                 dataLoss,
@@ -731,9 +736,7 @@ public final class RoomRecovery implements RecoveryGate {
 
     /** No stored row names the members of a room that is not held, so any server may be one. */
     private boolean awaitsHolder(RoomId roomId) {
-        return context.rooms().findRoom(roomId) == null
-                ? !uncomparedPeers.hasTimedOut() && hasUncomparedPeer()
-                : awaitsPeerComparison();
+        return context.rooms().findRoom(roomId) == null ? mayLackRooms() : awaitsPeerComparison();
     }
 
     private boolean hasUncomparedPeer() {

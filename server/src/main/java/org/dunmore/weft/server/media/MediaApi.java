@@ -165,6 +165,7 @@ public final class MediaApi implements AutoCloseable {
         RecoveryGate recovery = context.gateway().getRecovery();
         return recovery.getStatus().recovering()
                 || recovery.mayLackEvents(null)
+                || recovery.mayLackRooms()
                 || context.gateway().getServerLog().mayLackRows();
     }
 

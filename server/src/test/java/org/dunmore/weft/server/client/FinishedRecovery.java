@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** The recovery of a server that has lost nothing. */
 public class FinishedRecovery implements RecoveryGate {
     @Override
+    public boolean mayLackRooms() {
+        return false;
+    }
+
+    @Override
     public boolean mayLackEvents(@Nullable RoomId roomId) {
         return false;
     }
