@@ -242,6 +242,41 @@ class UpgradeLaterCopyTest extends UpgradeFixture {
         assertMembership(lastId, member, "join");
     }
 
+    @Test
+    void redactionOfAReplacedLevelsCopyDemotesNobody() {
+        assertRedactedCopyDemotesNobody(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the marks of the newest copies attest one", withExceptions = AssertionError.class)
+    void redactionOfAnOldLevelsCopyDemotesNobody() {
+        assertRedactedCopyDemotesNobody(15);
+    }
+
+    private void assertRedactedCopyDemotesNobody(int otherCopyCount) {
+        String newId = upgradeAndSettle(firstId);
+        setLevel(creator, firstId, moderator, 10);
+        settleRooms();
+        String copyId = creator.get("/rooms/" + newId + "/state/m.room.power_levels?format=event")
+                .assertOk()
+                .get("event_id")
+                .stringValue();
+        setLevel(creator, firstId, moderator, 75);
+        awaitLevel(newId, moderator, "75");
+        for (int level = 1; level <= otherCopyCount; level++) {
+            setLevel(creator, firstId, member, level);
+            awaitLevel(newId, member, Integer.toString(level));
+        }
+        creator.put("/rooms/" + newId + "/redact/" + copyId + "/1", "{}").assertOk();
+        settleRooms();
+        String lastId = upgradeAndSettle(newId);
+
+        for (String roomId : List.of(newId, lastId)) {
+            assertThat(readValue(roomId, EventTypes.POWER_LEVELS, "/users/" + moderator.id))
+                    .isEqualTo("75");
+        }
+    }
+
     private String upgradeAndSettle(String roomId) {
         String newId = upgradeRoom(creator, roomId);
         settleRooms();
