@@ -18,7 +18,8 @@ class LostCitationTest extends FederationFixture {
     void uploadOutlastsAnErasureWhileTheOnlyMemberOfAnUnrecordedRoomIsDown() throws Exception {
         addSouth();
         federation.addServer("east");
-        waitUntil(() -> getStatus().at("/server_log/replicas").size() == 2);
+        federation.addServer("hill");
+        waitUntil(() -> getStatus().at("/server_log/replicas").size() == 3);
         federation.addServer("west");
         waitUntil(() -> getStatus().get("peers").toString().contains("\"west\""));
         JsonClient carol = federation.registerUser("west", "carol");
@@ -26,7 +27,7 @@ class LostCitationTest extends FederationFixture {
         String eventId = MediaTest.citeFile(alice, roomId, uri);
         awaitEqualRooms();
         runOn("north", "backup", directory.resolve("backup"));
-        List<String> replicaNames = List.of("south", "east");
+        List<String> replicaNames = List.of("south", "east", "hill");
         replicaNames.forEach(federation::stopServer);
         String otherRoomId = TrainingRun.createRoom(alice, "other");
         MediaTest.citeFile(alice, otherRoomId, uri);
