@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
@@ -56,6 +57,33 @@ class UpgradeDefaultLevelTest extends UpgradeFixture {
         setThreshold(creator, newId, USERS_DEFAULT, 0);
 
         assertTopicIsRefused(admin);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the sender's level is the minimum of the entry and the default",
+            withExceptions = AssertionError.class)
+    void banIsCopiedIfItsSenderGetsAnEntryWhenTheDefaultLevelFalls() {
+        oldId = createRoom(DEFAULT_VERSION, 150);
+        ObjectNode levels = (ObjectNode) getState(creator, oldId, EventTypes.POWER_LEVELS);
+        levels.put(USERS_DEFAULT, 50)
+                .withObjectProperty("users")
+                .put(member.id, 0)
+                .remove(moderator.id);
+        putState(creator, oldId, EventTypes.POWER_LEVELS, levels.toString());
+        federation.awaitQuiescence();
+        federation.splitOff(east);
+        newId = RoomUpgradeTest.upgradeRoom(creator, oldId);
+        awaitMembership(newId, member, "join");
+        levels = (ObjectNode) getState(creator, newId, EventTypes.POWER_LEVELS);
+        levels.put(USERS_DEFAULT, 0).withObjectProperty("users").put(moderator.id, 50);
+        putState(creator, newId, EventTypes.POWER_LEVELS, levels.toString());
+        moderator.changeMembership(oldId, "ban", member.id).assertOk();
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(readValue(newId, "m.room.member/" + member.id, "/membership"))
+                .isEqualTo("ban");
     }
 
     private void upgradeOldRoom(String version) {

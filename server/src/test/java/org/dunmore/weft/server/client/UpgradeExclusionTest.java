@@ -12,12 +12,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.UpgradeRecords;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A former creator, {@code admin}, who is demoted in the replacement during a split, and tries to end the upgrade. */
@@ -64,6 +66,21 @@ class UpgradeExclusionTest extends UpgradeFixture {
         federation.awaitQuiescence();
 
         assertThat(readValue(oldId, TOMBSTONE, "/replacement_room")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only its form identifies an exclusion", withExceptions = AssertionError.class)
+    void exclusionInARoomWithoutAnUpgradeCanBeRedacted() {
+        oldId = createRoom(DEFAULT_VERSION, 150);
+        byte[] content = "{\"replacement_room\":\"%s\",\"users\":[\"@private-text:example.org\"]}"
+                .formatted(oldId)
+                .getBytes(UTF_8);
+        ApiFixture.runOnLoop(() -> east.rooms.authorEvent(
+                east.getRoom(oldId),
+                new EventBody(moderator.id, UpgradeRecords.EXCLUSION_TYPE, moderator.id, content)));
+        federation.awaitQuiescence();
+
+        requestRedaction(creator, oldId, EXCLUSION + moderator.id).assertOk();
     }
 
     @Test

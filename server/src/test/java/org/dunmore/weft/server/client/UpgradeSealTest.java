@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.client.common.JsonFields;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Seals of one user in both an old room and its replacement. */
 @Tag("slow")
@@ -66,6 +71,71 @@ class UpgradeSealTest extends UpgradeFixture {
         federation.awaitQuiescence();
         admin.post("/rooms/" + otherId + "/upgrade", "{'new_version':'" + DEFAULT_VERSION + "'}")
                 .assertOk();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"user:@admin:c.test", "server:c.test"})
+    void administratorWhoIsSealedInTheReplacementCannotEndTheUpgrade(String stateKey) {
+        String oldId = createRoom(DEFAULT_VERSION, 100);
+        String replacementId = upgradeAndMove(oldId);
+        String tombstonePath = "/rooms/" + oldId + "/state/m.room.tombstone";
+        putState(creator, replacementId, EventTypes.SEAL + "/" + stateKey, "{'sealed':true}");
+        federation.awaitQuiescence();
+
+        admin.put(tombstonePath, "{}").assertError(403, "M_FORBIDDEN");
+        requestRedaction(admin, oldId, "m.room.tombstone").assertError(403, "M_FORBIDDEN");
+
+        putState(creator, replacementId, EventTypes.SEAL + "/" + stateKey, "{'sealed':false}");
+        federation.awaitQuiescence();
+        admin.put(tombstonePath, "{}").assertOk();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no exclusion lists a sealed user", withExceptions = AssertionError.class)
+    void sealInTheReplacementCancelsAConcurrentWithdrawal() {
+        String oldId = createRoom(DEFAULT_VERSION, 100);
+        String replacementId = upgradeAndMove(oldId);
+        federation.awaitQuiescence();
+        federation.splitOff(north);
+        putState(creator, replacementId, EventTypes.SEAL + "/user:" + admin.id, "{'sealed':true}");
+        putState(admin, oldId, "m.room.tombstone", "{}");
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        assertThat(readValue(oldId, "m.room.tombstone", "/replacement_room")).isEqualTo(replacementId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"user:@admin:c.test", "server:c.test"})
+    void upgradeCannotMakeASealedUserACreator(String stateKey) {
+        putState(creator, roomId, EventTypes.SEAL + "/" + stateKey, "{'sealed':true}");
+        String path = "/rooms/" + roomId + "/upgrade";
+        String body = "{'new_version':'" + DEFAULT_VERSION + "','additional_creators':['%s']}";
+
+        creator.post(path, body.formatted(admin.id)).assertError(403, "M_FORBIDDEN");
+        creator.post(path, body.formatted(moderator.id)).assertOk();
+    }
+
+    @Test
+    void operatorUpgradesInTheNameOfAnUnsealedMember() {
+        String oldId = createRoom(DEFAULT_VERSION, 50);
+        User secondUser = north.registerUser("second");
+        creator.changeMembership(oldId, "invite", secondUser.id).assertOk();
+        federation.awaitQuiescence();
+        secondUser.post("/rooms/" + oldId + "/join", "{}").assertOk();
+        RoomUpgradeTest.setLevel(creator, oldId, secondUser, 50);
+        putState(creator, oldId, EventTypes.SEAL + "/user:" + admin.id, "{'sealed':true}");
+        federation.awaitQuiescence();
+
+        AtomicReference<CompletableFuture<ObjectNode>> report = new AtomicReference<>();
+        JsonFields options = new JsonFields(JsonFields.createObject().put("force", true));
+        ApiFixture.runOnLoop(
+                () -> report.set(north.api.getUpgrades().upgradeAsOperator(north.getRoom(oldId), options)));
+        federation.awaitAssertions(() -> assertThat(report.get()).isDone());
+
+        assertThat(report.get())
+                .isCompletedWithValueMatching(
+                        result -> result.path("user_id").stringValue().equals(secondUser.id));
     }
 
     @Test

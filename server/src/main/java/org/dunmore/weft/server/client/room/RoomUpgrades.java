@@ -196,12 +196,14 @@ public final class RoomUpgrades {
                         }));
     }
 
-    /** Upgrades {@code room} in the name of its highest local member, and keeps its creators. docs/reference/admin-api.md defines {@code options}. */
+    /** Upgrades {@code room} in the name of its highest unsealed local member, and keeps its creators. docs/reference/admin-api.md defines {@code options}. */
     public CompletableFuture<ObjectNode> upgradeAsOperator(Room room, JsonFields options) {
         RoomVersion requestedVersion = parseOptionalVersion(options.findString("new_version"));
         boolean isDryRun = options.getBoolean("dry_run", false);
         boolean isForced = options.getBoolean("force", false);
-        String userId = services.findLocalUpgrader(links, room)
+        String userId = services.findHighestMember(
+                        room,
+                        memberId -> links.mayWriteTombstone(room, memberId) && findSealKey(room, memberId) == null)
                 .orElseThrow(() -> MatrixException.createForbiddenError("no member of " + room.getId()
                         + " on this server may send m.room.tombstone; its creators are " + listCreators(room)));
         return checkServers(room, requestedVersion)
@@ -257,6 +259,7 @@ public final class RoomUpgrades {
                         UpgradeLinks.REPLACEMENT_ROOM,
                         requireVersion(existingId, version).toString()));
             }
+            creators.forEach(creatorId -> requireNoSeal(room, creatorId));
             if (links.isAtChainLimit(room)) {
                 throw MatrixException.createForbiddenError("the room has " + UpgradeLinks.MAX_LINK_COUNT
                         + " predecessors, so servers would follow no further upgrade");
@@ -445,18 +448,27 @@ public final class RoomUpgrades {
         requireNoSeal(room, userId);
     }
 
-    /** The upgrader creates the replacement, where no seal can bind them. An automatic seal is never copied. */
-    private static void requireNoSeal(Room room, String userId) {
+    /** No seal can bind a creator of a replacement, so a sealed user must neither become one nor end an upgrade. */
+    static void requireNoSeal(Room room, String userId) {
+        String stateKey = findSealKey(room, userId);
+        if (stateKey != null) {
+            throw MatrixException.createForbiddenError("the seal " + stateKey + " in " + room.getId() + " forbids "
+                    + userId + " to change a tombstone or to be a creator of a replacement");
+        }
+    }
+
+    /** Returns the state key of a moderator's seal that names {@code userId}, or null. An automatic seal is never copied. */
+    private static @Nullable String findSealKey(Room room, String userId) {
         for (String stateKey : List.of(
                 StateChange.USER_SEAL_PREFIX + userId,
                 StateChange.SERVER_SEAL_PREFIX + Identifiers.getServerName(userId))) {
             StateEvent event = room.getCurrentState().get(EventTypes.SEAL, stateKey);
             StateWrite seal = event == null ? null : new StateWrite(room, event);
             if (seal != null && seal.isBanOrSeal() && !seal.isAutomaticSeal()) {
-                throw MatrixException.createForbiddenError(
-                        "the seal " + stateKey + " forbids the user to upgrade the room");
+                return stateKey;
             }
         }
+        return null;
     }
 
     private static List<String> listCreators(Room room) {

@@ -153,7 +153,7 @@ record WithdrawalRights(UpgradeLinks links, Room room, UpgradeLinks.Tombstone to
                         || (redaction != null && cancelsEvent(redaction, room.getCurrentFrontier())));
     }
 
-    /** Fails if {@code userId} could end the upgrade, and lacks that right in the last replacement, or this server cannot know. */
+    /** Fails if {@code userId} could end the upgrade, and lacks that right or is sealed in the last replacement, or this server cannot know. */
     void requireRight(RoomUpgrades.Services services, String userId) {
         if (!UpgradeLinks.mayUpgrade(room, userId) || outranksUpgrader(userId)) {
             return;
@@ -164,6 +164,9 @@ record WithdrawalRights(UpgradeLinks links, Room room, UpgradeLinks.Tombstone to
             throw MatrixException.createForbiddenError("the user is removed or has a level below "
                     + getRequiredLevel(userId) + " in the replacement of " + room.getId()
                     + ", and cannot change its tombstone");
+        }
+        if (isReplaced) {
+            RoomUpgrades.requireNoSeal(lastRoom, userId);
         }
         // A server without a member receives no later ban or demotion. Neither can apply to a creator.
         if (isReplaced
