@@ -7,3 +7,4 @@
   recipient forget what it knew of the writer's rooms: the return bundle used to omit a lost room that the writer had left.
 - **Test.** `BundleCommandTest.onlyAReturnBundleEndsARecoveryAndItHoldsALeftRoom`.
 - **Cost.** Two record types, which older releases skip. So their bundles end no recovery.
+- **The reproduction script** now gets 503 for a room that does not exist, because that denial [waits for every server's answer on a link](bundle-ends-wait-for-accounts.md). It passes after `weft accept-data-loss`.

@@ -11,3 +11,5 @@ there is space, and the outage counts against no source. A join that needs histo
 **Tests.** `FullDiskTest`, `BlockedSendTest.fullDiskReleasesTheRoom`. The random runs missed it because their full disks end before they check convergence.
 
 **Cost.** The packs in flight when the disk fills are sent again.
+
+**The reproduction script** can fail in its set-up. It leaves 40 MiB free once, right after its sends, and the free space then rose to 68 MiB in a traced run, which is above the reserve. It passes if it refills the disk until the server reports that.
