@@ -22,3 +22,11 @@ The other twelve assume a behavior that a decision has replaced. Each has a test
 
 The scripts ran again with `--control` at `2de01aa9`, and without it at `19a0c04d`. Only scripts of this table kept failing. Sixteen were repeated after the host's disk had filled, and passed.
 `scrub_zeroes_remnant_in_text_block` failed once in its set-up, and once in 27 repetitions, where two concurrent scripts had chosen the same port.
+
+## Two scripts that stop at an empty response
+
+`gap_fill_empty_after_wipe` and `lazy_members_stale_after_restore` have failed now and then since a [partial view waits for the comparison of its room](bugs/restore-appends-old-messages.md).
+Both use a partial view, and take the first `/sync` response without a room for the end. If the recovery does not yet serve the room, that response has only `org.dunmore.weft.rolled_back`, and its token keeps the room pending.
+
+With a client that continues to sync, all 17 runs on two servers passed at `58e5ff67`. In four of them the first response was empty, and the rooms followed within 1.3 s.
+The second script also failed unchanged at `0aa6b867`. The test is `RolledBackTokenTest.partialViewGetsAPendingRoomAfterAnEmptyResponse`.

@@ -6,3 +6,5 @@ although a window was due. A client that syncs until a response is empty kept it
 **Fix.** The request keeps the notice, and is answered once it has a room or no backlog.
 
 **Test.** `EndedMembershipTest.responseThatReportsTheRollbackHasTheReturnedRoom`. **Cost.** None.
+
+A room that waits for the recovery is no backlog, so the notice [can still come without it](../reproduction-scripts.md#two-scripts-that-stop-at-an-empty-response). The room follows in a later response.

@@ -14,9 +14,11 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.invite.StrippedState;
+import org.dunmore.weft.server.client.FinishedRecovery;
 import org.dunmore.weft.server.client.fixture.SyncClient;
 import org.dunmore.weft.server.client.fixture.TestUser;
 import org.dunmore.weft.server.client.fixture.TwoServerRoom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +65,38 @@ class RolledBackTokenTest extends TwoServerRoom {
 
         assertThat(response.at("/rooms/join/" + room + "/timeline/limited").asBoolean(false))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"timeline\":{\"limit\":8}}", "{\"state\":{\"lazy_load_members\":true}}"})
+    void partialViewGetsAPendingRoomAfterAnEmptyResponse(String roomFilter) {
+        MemoryStore backup = west.copyStore();
+        String path = "/sync?filter=" + URLEncoder.encode("{\"room\":" + roomFilter + "}", UTF_8);
+        bob.sendTexts(room, "read", 5);
+        healServers();
+        String token = alice.get(path).assertOk().required("next_batch").asString();
+        List<String> unreadTexts = bob.sendTexts(room, "unread", 20);
+        west.restoreBackup(backup);
+        west.pullFrom(east, room);
+        west.recovery = new FinishedRecovery() {
+            @Override
+            public boolean isServing(@Nullable RoomId roomId) {
+                return false;
+            }
+        };
+
+        JsonNode emptyResponse = alice.get(path + "&since=" + token).assertOk();
+        west.recovery = new FinishedRecovery();
+        JsonNode response = alice.get(
+                        path + "&since=" + emptyResponse.required("next_batch").asString())
+                .assertOk();
+
+        assertThat(emptyResponse.has("org.dunmore.weft.rolled_back")).isTrue();
+        assertThat(emptyResponse.at("/rooms/join")).isEmpty();
+        assertThat(emptyResponse.at("/rooms/leave")).isEmpty();
+        JsonNode timeline = response.at("/rooms/join/" + room + "/timeline");
+        assertThat(timeline.required("limited").asBoolean()).isTrue();
+        assertThat(timeline.findValuesAsString("body")).containsAll(unreadTexts);
     }
 
     @Test
