@@ -601,6 +601,100 @@ class ApplicationServiceTest {
     }
 
     @Test
+    void lateInviteGivesAServiceNoEventThatArrivesAfterTheBanOfItsUser() throws InterruptedException {
+        ApiFixture thirdServer = new ApiFixture("c.test");
+        User dee = thirdServer.registerUser("dee");
+        joinRemoteUser();
+        promoteRemoteUserAfterLeave();
+        thirdServer.pullFrom(server, roomId);
+        dee.joinRoom(roomId).assertOk();
+        changeServiceMembership(cy, "invite");
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        thirdServer.pullFrom(server, roomId);
+        changeServiceMembership(amal, "ban");
+        thirdServer.pullFrom(remoteServer, roomId);
+        dee.sendText(roomId, "after the ban").assertOk();
+        server.pullFrom(thirdServer, roomId);
+        joinSecondServiceUser();
+
+        assertThat(takeTextsUntil(amal, "last")).doesNotContain("after the ban");
+    }
+
+    @Test
+    void canceledRejoinGivesAServiceNoEventThatArrivesAfterTheLeaveOfItsUser() throws InterruptedException {
+        ApiFixture thirdServer = new ApiFixture("c.test");
+        User dee = thirdServer.registerUser("dee");
+        joinRemoteUser();
+        thirdServer.pullFrom(server, roomId);
+        dee.joinRoom(roomId).assertOk();
+        promoteRemoteUserAfterLeave();
+        cy.put("/rooms/" + roomId + "/state/m.room.join_rules", "{'join_rule':'invite'}")
+                .assertOk();
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        server.pullFrom(remoteServer, roomId);
+        assertThat(isServiceUserJoined()).isFalse();
+        dee.sendText(roomId, "third side").assertOk();
+        server.pullFrom(thirdServer, roomId);
+        registerUser("sms_2").assertOk();
+        amal.post("/rooms/" + roomId + "/invite", "{'user_id':'@sms_2:a.test'}").assertOk();
+        bridge.post("/join/" + roomId + "?user_id=@sms_2:a.test", "{}").assertOk();
+
+        assertThat(takeTextsUntil(amal, "last")).doesNotContain("third side");
+    }
+
+    @Test
+    void laggingServiceGetsTheMessagesThatFollowACanceledBanAfterARejoin() throws InterruptedException {
+        cancelBanDuringOutage();
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        amal.sendText(roomId, "between the joins").assertOk();
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        serviceStatus = 200;
+
+        assertThat(takeTextsUntil(amal, "last")).contains("other side").doesNotContain("between the joins");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the membership at an event's arrival is not stored, and the kick does not follow the message",
+            withExceptions = AssertionError.class)
+    void laggingServiceGetsTheMessagesBetweenACanceledBanAndAConcurrentKick() throws InterruptedException {
+        ApiFixture thirdServer = new ApiFixture("c.test");
+        User dee = thirdServer.registerUser("dee");
+        thirdServer.pullFrom(server, roomId);
+        dee.joinRoom(roomId).assertOk();
+        server.pullFrom(thirdServer, roomId);
+        cancelBanDuringOutage();
+        dee.sendText(roomId, "third side").assertOk();
+        server.pullFrom(thirdServer, roomId);
+        changeServiceMembership(cy, "kick");
+        server.pullFrom(remoteServer, roomId);
+        joinSecondServiceUser();
+        serviceStatus = 200;
+
+        assertThat(takeTextsUntil(amal, "last")).contains("third side");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the service gets what its user can read, which is the past of the ban that wins the merge",
+            withExceptions = AssertionError.class)
+    void secondBanGivesAServiceNoEventThatArrivesAfterTheFirst() throws InterruptedException {
+        User moderator = joinLocalModerator();
+        takeTextsUntil(amal, "split");
+        openTransaction(amal, "outage");
+        changeServiceMembership(moderator, "ban");
+        cy.sendText(roomId, "after the ban").assertOk();
+        // The ban with the later timestamp wins.
+        remoteServer.eventClockOffsetMillis = 10_000;
+        changeServiceMembership(cy, "ban");
+        server.pullFrom(remoteServer, roomId);
+        joinSecondServiceUser();
+        serviceStatus = 200;
+
+        assertThat(takeTextsUntil(amal, "last")).doesNotContain("after the ban");
+    }
+
+    @Test
     @ExpectedToFail(
             value = "the order of arrival is that of the log that has returned",
             withExceptions = AssertionError.class)
@@ -864,6 +958,49 @@ class ApplicationServiceTest {
         amal.put("/rooms/" + roomId + "/state/m.room.power_levels", "{'users':{'" + cy.id + "':100}}")
                 .assertOk();
         remoteServer.pullFrom(server, roomId);
+    }
+
+    /** The service is then down, its user is joined, and "other side" has arrived after the canceled ban. */
+    private void cancelBanDuringOutage() throws InterruptedException {
+        User moderator = joinLocalModerator();
+        takeTextsUntil(amal, "split");
+        openTransaction(amal, "outage");
+        changeServiceMembership(moderator, "ban");
+        cy.put("/rooms/" + roomId + "/state/m.room.power_levels", "{'users':{'" + cy.id + "':100}}")
+                .assertOk();
+        cy.sendText(roomId, "other side").assertOk();
+        server.pullFrom(remoteServer, roomId);
+        assertThat(isServiceUserJoined()).isTrue();
+    }
+
+    /** Returns a local user with power level 50. Both servers then have the room, in which cy has level 100. */
+    private User joinLocalModerator() {
+        User moderator = server.registerUser("moderator");
+        moderator.joinRoom(roomId).assertOk();
+        joinRemoteUser();
+        amal.put(
+                        "/rooms/" + roomId + "/state/m.room.power_levels",
+                        "{'users':{'" + cy.id + "':100,'" + moderator.id + "':50}}")
+                .assertOk();
+        remoteServer.pullFrom(server, roomId);
+        return moderator;
+    }
+
+    private void changeServiceMembership(User sender, String action) {
+        sender.post("/rooms/" + roomId + "/" + action, "{'user_id':'" + PHONE_ID + "'}")
+                .assertOk();
+    }
+
+    private boolean isServiceUserJoined() {
+        return amal.get("/rooms/" + roomId + "/joined_members")
+                .assertOk()
+                .get("joined")
+                .has(PHONE_ID);
+    }
+
+    private void joinSecondServiceUser() {
+        registerUser("sms_2").assertOk();
+        bridge.post("/join/" + roomId + "?user_id=@sms_2:a.test", "{}").assertOk();
     }
 
     private void joinRemoteUser() {

@@ -14,6 +14,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -254,10 +255,26 @@ final class EventSelector {
                                     userId, _ -> view.getAccess(userId).extendToLogPrefix());
                             StateEvent join = access.findLatestJoin();
                             return join != null
-                                    && (wasJoined || position >= join.getPosition())
+                                    && (wasJoined
+                                            || position >= join.getPosition()
+                                            || precedesEndOfJoin(view, access.getMemberEvent(), position))
                                     && position < access.getEndPosition()
                                     && access.canSee(position);
                         });
+    }
+
+    /** Returns whether {@code position} is within an ended join of the lineage of {@code member}, and in the causal past of its end. */
+    private static boolean precedesEndOfJoin(RoomView view, @Nullable StateEvent member, int position) {
+        StateEvent join = member == null ? null : member.skipInLineage(later -> later.getPosition() > position);
+        if (join == null || join.getMembership() != Membership.JOIN) {
+            return false;
+        }
+        return Stream.iterate(member, later -> !join.equals(later), StateEvent::getReplacedEvent)
+                .filter(later -> later.getMembership() != Membership.JOIN)
+                .mapToInt(StateEvent::getPosition)
+                .min()
+                .stream()
+                .anyMatch(endPosition -> view.isInPast(view.getRoom().getEvent(position), endPosition));
     }
 
     /** Covers the memberships that have ended while the service was down. */
@@ -277,29 +294,30 @@ final class EventSelector {
         return false;
     }
 
-    /** Returns whether the user's last member event to arrive before {@code event} is no join, and was unknown to its sender. */
+    /** Returns whether a member event other than a join, unknown to the sender, arrived between the user's last surviving join and {@code event}. */
     private static boolean followsConcurrentRemoval(RoomView view, StoredEvent event, String userId) {
         Room room = view.getRoom();
         return room.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).reversed().stream()
                 .filter(member -> member.getPosition() < event.getPosition())
-                .findFirst()
-                .filter(member -> member.getMembership() != Membership.JOIN
-                        && !view.isInPast(room.getEvent(member.getPosition()), event.getPosition()))
-                .isPresent();
+                .takeWhile(member -> member.getMembership() != Membership.JOIN || isDropped(room, member))
+                .anyMatch(member -> member.getMembership() != Membership.JOIN
+                        && !view.isInPast(room.getEvent(member.getPosition()), event.getPosition()));
     }
 
     /** Returns whether a merge has dropped {@code join}, and a possible cause arrived before {@code event}, unknown to its sender. */
     private static boolean mayFollowCancellation(
             Room room, StoredEvent event, StateEvent join, List<StateEvent> powerEvents) {
         StateGraph graph = room.getStateGraph();
-        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, join.getStateKey());
-        boolean isDropped =
-                member == null || !join.equals(member.skipInLineage(later -> later.getPosition() > join.getPosition()));
-        return isDropped
+        return isDropped(room, join)
                 && powerEvents.stream()
                         .takeWhile(power -> power.getPosition() < event.getPosition())
                         .anyMatch(power -> !graph.includesEvent(power.getFrontierBefore(), join)
                                 && !graph.includesEvent(event.getFrontierBefore(), power));
+    }
+
+    private static boolean isDropped(Room room, StateEvent join) {
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, join.getStateKey());
+        return member == null || !member.hasInLineage(join);
     }
 
     private Members updateMembers(Room room) {
