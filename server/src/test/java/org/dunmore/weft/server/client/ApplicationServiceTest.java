@@ -678,20 +678,19 @@ class ApplicationServiceTest {
     @ExpectedToFail(
             value = "the service gets what its user can read, which is the past of the ban that wins the merge",
             withExceptions = AssertionError.class)
-    void secondBanGivesAServiceNoEventThatArrivesAfterTheFirst() throws InterruptedException {
+    void secondRemovalGivesAServiceNoEventThatArrivesAfterTheFirst() throws InterruptedException {
         User moderator = joinLocalModerator();
         takeTextsUntil(amal, "split");
         openTransaction(amal, "outage");
-        changeServiceMembership(moderator, "ban");
-        cy.sendText(roomId, "after the ban").assertOk();
-        // The ban with the later timestamp wins.
-        remoteServer.eventClockOffsetMillis = 10_000;
+        // A kick always loses its merge with a ban.
+        changeServiceMembership(moderator, "kick");
+        cy.sendText(roomId, "after the kick").assertOk();
         changeServiceMembership(cy, "ban");
         server.pullFrom(remoteServer, roomId);
         joinSecondServiceUser();
         serviceStatus = 200;
 
-        assertThat(takeTextsUntil(amal, "last")).doesNotContain("after the ban");
+        assertThat(takeTextsUntil(amal, "last")).doesNotContain("after the kick");
     }
 
     @Test
