@@ -311,6 +311,27 @@ class RemoteReceiptTest extends FederationFixture {
                 .containsExactly(1, 1, 0, 1);
     }
 
+    @Test
+    void replyThatOnlyAnOwnReplyHasMarkedAsReadHasNoReader() throws Exception {
+        String rootId = sendMessage(carol, Map.of("body", "root"));
+        Map<String, String> relation = Map.of("rel_type", "m.thread", "event_id", rootId);
+        String skippedReplyId = sendMessage(carol, Map.of("body", "skipped", "m.relates_to", relation));
+        awaitEqualRooms();
+        sendMessage(bob, Map.of("body", "own", "m.relates_to", relation));
+        awaitEqualRooms();
+        String seenReplyId = sendMessage(carol, Map.of("body", "seen", "m.relates_to", relation));
+        String mainId = sendMessage(carol, Map.of("body", "main"));
+        String lastId = sendMessage(carol, Map.of("body", "last"));
+        awaitEqualRooms();
+        bob.post("/rooms/" + roomId + "/receipt/m.read/" + mainId, Map.of("thread_id", "main"));
+
+        sendArrivalReceipt("m.read", lastId);
+
+        waitUntil(() -> countReaders(lastId) == 1);
+        assertThat(Stream.of(rootId, skippedReplyId, seenReplyId, mainId).map(this::countReaders))
+                .containsExactly(1, 0, 1, 1);
+    }
+
     private List<JsonClient> joinLargeGroup() {
         List<JsonClient> readers = IntStream.range(0, ReceiptGate.MAX_NAMED_READERS)
                 .mapToObj(index -> federation.registerUser("south", "reader" + index))

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
@@ -17,6 +20,7 @@ class StatusTest {
     private final String roomId = amal.createRoom("{'preset':'public_chat'}");
     private final String prefix = "/_weft/client/v1/rooms/" + roomId;
     private String banId = "";
+    private int transactionCount;
 
     @Test
     void statusAndHoldersAreForMembersOnly() {
@@ -151,11 +155,96 @@ class StatusTest {
                 .contains(replyId);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownReplyMarksTheEarlierRepliesOfItsThreadAsRead(boolean followsReceipt) {
+        User bo = server.registerUser("bo");
+        bo.joinRoom(roomId);
+        String rootId = amal.sendText(roomId, "root").getString("event_id");
+        String otherRootId = amal.sendText(roomId, "other").getString("event_id");
+        server.eventClockOffsetMillis = -10_000;
+        String replyId = sendReply(rootId);
+        sendReply(bo, otherRootId, "'msgtype':'m.text'");
+        sendReply(bo, rootId, "'msgtype':'m.text','org.dunmore.weft.keeps_unread':true");
+        readMainTimeline(bo);
+        assertThat(listUnreadIds(bo)).first().isEqualTo(replyId);
+
+        sendReply(bo, rootId, "'msgtype':'m.text'");
+        if (!followsReceipt) {
+            readMainTimeline(bo);
+        }
+
+        assertThat(listUnreadIds(bo)).doesNotContain(replyId);
+        bo.get("/_weft/client/v1/badges?rooms=" + roomId).assertBody("{'rooms':{}}");
+        String laterReplyId = sendReply(rootId);
+        readMainTimeline(bo);
+        assertThat(listUnreadIds(bo)).first().isEqualTo(laterReplyId);
+    }
+
+    @Test
+    void unreadRangeOmitsAReplyThatAnArchivedReceiptCovers() {
+        User bo = server.registerUser("bo");
+        bo.joinRoom(roomId);
+        List<String> rootIds = IntStream.range(0, 1025)
+                .mapToObj(index -> amal.sendText(roomId, "root" + index).getString("event_id"))
+                .toList();
+        String replyId = sendReply(rootIds.getFirst());
+        for (String rootId : rootIds) {
+            bo.post("/rooms/" + roomId + "/receipt/m.read/" + replyId, "{'thread_id':'" + rootId + "'}")
+                    .assertOk();
+        }
+
+        readMainTimeline(bo);
+
+        assertThat(listUnreadIds(bo)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unreadRangeStartsOnlyAtAReplyThatTheCountsInclude(boolean isNotice) {
+        User bo = server.registerUser("bo");
+        bo.joinRoom(roomId);
+        bo.put("/pushrules/global/room/" + roomId, "{'actions':[]}").assertOk();
+        String rootId = amal.sendText(roomId, "root").getString("event_id");
+        sendReply(rootId);
+        readMainTimeline(bo);
+        assertThat(listUnreadIds(bo)).isEmpty();
+
+        String countedId = sendReply(
+                amal,
+                rootId,
+                isNotice ? "'msgtype':'m.notice'" : "'msgtype':'m.text','m.mentions':{'user_ids':['" + bo.id + "']}");
+        readMainTimeline(bo);
+
+        assertThat(listUnreadIds(bo)).first().isEqualTo(countedId);
+    }
+
+    private void readMainTimeline(User user) {
+        String eventId = amal.sendText(roomId, "main" + transactionCount++).getString("event_id");
+        user.post("/rooms/" + roomId + "/receipt/m.read/" + eventId, "{'thread_id':'main'}")
+                .assertOk();
+    }
+
+    /** Returns the IDs of the first events of the unread range. */
+    private List<String> listUnreadIds(User user) {
+        String token = user.get(prefix + "/unread").getString("from");
+        return user.get("/rooms/" + roomId + "/messages?dir=f&from=" + token)
+                .assertOk()
+                .get("chunk")
+                .valueStream()
+                .map(event -> event.get("event_id").stringValue())
+                .toList();
+    }
+
     private String sendReply(String rootId) {
-        return amal.put(
-                        "/rooms/" + roomId + "/send/m.room.message/reply",
-                        "{'msgtype':'m.text','body':'reply','m.relates_to':{'rel_type':'m.thread','event_id':'%s'}}"
-                                .formatted(rootId))
+        return sendReply(amal, rootId, "'msgtype':'m.text'");
+    }
+
+    private String sendReply(User sender, String rootId, String properties) {
+        return sender.put(
+                        "/rooms/" + roomId + "/send/m.room.message/reply" + transactionCount++,
+                        "{%s,'body':'reply','m.relates_to':{'rel_type':'m.thread','event_id':'%s'}}"
+                                .formatted(properties, rootId))
                 .getString("event_id");
     }
 

@@ -2,14 +2,13 @@ package org.dunmore.weft.server.client.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.server.client.history.HistoryToken;
 import org.dunmore.weft.server.client.render.Aggregations;
 import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.render.ReadMarker;
 import org.dunmore.weft.server.client.render.RenderedEvent;
 import org.dunmore.weft.server.client.render.RoomReader;
+import org.dunmore.weft.server.client.render.UserDataSource;
 import org.dunmore.weft.server.client.unread.UnreadScanner;
 import org.jspecify.annotations.Nullable;
 
@@ -39,20 +38,20 @@ public final class TimelineAccess {
      * earlier at an unread reply in a thread, which neither a receipt for the main timeline nor a message there covers.
      */
     public String createUnreadToken() {
+        UserDataSource userData = reader.services().userData();
+        String userId = reader.viewer().userId();
         UnreadScanner scanner = new UnreadScanner(
                 reader.view(),
                 registry.getRoom(reader.getRoom().getNumber()).messages(),
-                reader.viewer().userId(),
-                reader.services().userData().getReadMarkers(reader.viewer().userId(), reader.getRoom(), 0));
-        StateEvent join = reader.access().findLatestJoin();
-        int unthreadedPosition = Math.max(
-                scanner.findMarkerPosition(ReadMarker.UNTHREADED),
-                join == null ? -1 : Memberships.findUnreadStartPosition(reader.view(), join));
+                userId,
+                userData.getReadMarkers(userId, reader.getRoom(), 0),
+                threadRoots -> userData.getArchivedMarkers(userId, reader.getRoom(), threadRoots),
+                userData.getPushRules(userId));
+        int unthreadedPosition =
+                Math.max(scanner.findMarkerPosition(ReadMarker.UNTHREADED), scanner.findJoinPosition());
         int mainPosition = scanner.findLastOwnMessage(
                 Math.max(unthreadedPosition, scanner.findMarkerPosition(ReadMarker.MAIN_TIMELINE)));
-        return HistoryToken.fromLogPosition(scanner.streamUnreadReplies(unthreadedPosition, mainPosition)
-                        .min()
-                        .orElse(mainPosition + 1))
+        return HistoryToken.fromLogPosition(scanner.findFirstUnreadReply(unthreadedPosition, mainPosition))
                 .formatToken(reader);
     }
 }

@@ -190,7 +190,12 @@ public final class Receipts {
 
     public UnreadScanner createUnreadScanner(String userId, Room room) {
         return new UnreadScanner(
-                views.apply(room), messageIndexes.apply(room), userId, getReadMarkers(userId, room, 0));
+                views.apply(room),
+                messageIndexes.apply(room),
+                userId,
+                getReadMarkers(userId, room, 0),
+                threadRoots -> getArchivedMarkers(userId, room, threadRoots),
+                accountData.getPushRules(userId));
     }
 
     public MessageReaders loadReaders(Room room) {
@@ -339,10 +344,12 @@ public final class Receipts {
         int dismissedPosition = privatePosition < event.getPosition() ? privatePosition : -1;
         int mainPosition = scanner.findLastOwnMessage(
                 Math.max(publicPosition, findSlotPosition(room, userId, new Slot(PRIVATE_TYPE, MAIN_THREAD_ID))));
-        // A public receipt for the main timeline has not covered the replies that precede it.
-        IntSummaryStatistics replies = scanner.streamUnreadReplies(
-                        findSlotPosition(room, userId, createPublicSlot(true)),
-                        Math.min(publicPosition, dismissedPosition))
+        // A public receipt for the main timeline has not covered the replies that precede it. /unread has omitted those before the first unread one.
+        int unthreadedPosition =
+                Math.max(findSlotPosition(room, userId, createPublicSlot(true)), scanner.findJoinPosition());
+        int unreadPosition = scanner.findFirstUnreadReply(
+                Math.max(unthreadedPosition, dismissedPosition), Math.min(publicPosition, event.getPosition() - 1));
+        IntSummaryStatistics replies = scanner.streamUncoveredReplies(unthreadedPosition, unreadPosition - 1)
                 .summaryStatistics();
         int lastPosition = Math.max(
                 dismissedPosition > publicPosition ? dismissedPosition : replies.getMax(),
