@@ -173,6 +173,45 @@ class RetentionTest {
         assertThat(fixture.isErased(1, messageId)).isFalse();
     }
 
+    @Test
+    void restoreKeepsAnErasureWhoseProofWasPublished() {
+        assertRestoreKeepsErasure(40_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the replaced disk has a proof until its republication",
+            withExceptions = AssertionError.class)
+    void restoreKeepsAnErasureWhoseProofWasNotYetPublished() {
+        assertRestoreKeepsErasure(2000);
+    }
+
+    /** Restores the origin {@code delayMillis} after it has erased a message, under a policy that no longer expires it. */
+    private void assertRestoreKeepsErasure(long delayMillis) {
+        simulation.enableServerLogs();
+        List.of(0, 1, 2).forEach(index -> fixture.restartServer(index, _ -> {}));
+        EventId messageId = fixture.sendMessage(1);
+        simulation.checker.erasures.exemptEvent(messageId);
+        fixture.awaitConvergence(0, 1, 2);
+        SimulatedServer.Snapshot backup = fixture.getServer(1).takeSnapshot();
+        setPolicy(0);
+        simulation.runUntil(
+                () -> fixture.isErased(1, messageId),
+                LIFETIME_MILLIS + 2 * QUARANTINE_MILLIS,
+                () -> "the message is not erased");
+        setPolicy(0, Duration.ofDays(100).toMillis());
+        simulation.runFor(delayMillis);
+
+        fixture.restartServer(1, server -> {
+            SimulatedServer.Snapshot replaced = server.takeSnapshot();
+            server.restoreBackup(backup);
+            server.salvageEvents(replaced);
+        });
+        simulation.runFor(120_000);
+
+        assertThat(List.of(0, 1, 2)).allMatch(index -> fixture.isErased(index, messageId));
+    }
+
     /** Advances the stored clock, because simulating so long a time takes many minutes. */
     private void addRunningTime(int index, Duration duration) {
         ServerProcess process = fixture.getServer(index).getProcess();
@@ -188,10 +227,14 @@ class RetentionTest {
     }
 
     private EventId setPolicy(int index) {
+        return setPolicy(index, LIFETIME_MILLIS);
+    }
+
+    private EventId setPolicy(int index, long lifetimeMillis) {
         SimulatedUser user = fixture.getUser(index);
         return simulation.awaitResult(user.sendEvents(
                 fixture.roomId(),
-                List.of(user.createBody("m.room.retention", "", "{\"max_lifetime\":" + LIFETIME_MILLIS + "}"))));
+                List.of(user.createBody("m.room.retention", "", "{\"max_lifetime\":" + lifetimeMillis + "}"))));
     }
 
     private List<Integer> listShowingServers(EventId eventId) {

@@ -344,7 +344,8 @@ public final class Receipts {
         int dismissedPosition = privatePosition < event.getPosition() ? privatePosition : -1;
         int mainPosition = scanner.findLastOwnMessage(
                 Math.max(publicPosition, findSlotPosition(room, userId, new Slot(PRIVATE_TYPE, MAIN_THREAD_ID))));
-        // A public receipt for the main timeline has not covered the replies that precede it. /unread has omitted those before the first unread one.
+        // A public receipt for the main timeline has not covered the replies that precede it. /unread has omitted those
+        // before the first unread one.
         int unthreadedPosition =
                 Math.max(findSlotPosition(room, userId, createPublicSlot(true)), scanner.findJoinPosition());
         int unreadPosition = scanner.findFirstUnreadReply(
