@@ -70,6 +70,7 @@ public final class MediaService {
     private final Alarm deletionAlarm;
     private Consumer<MediaId> canceledDeletionListener = _ -> {};
     private Predicate<MediaId> mayLackCitations = _ -> false;
+    private Predicate<MediaId> mayLackRooms = _ -> false;
 
     /** {@code packetRoundTrips} maps a connection ID to TCP's round trip in milliseconds, or to -1 for a relayed one. */
     public MediaService(
@@ -226,6 +227,11 @@ public final class MediaService {
     public void setRecoveryCheck(Predicate<MediaId> check, BooleanSupplier catchUpCheck) {
         mayLackCitations = check;
         uncitedFiles.setRecoveryCheck(check, catchUpCheck);
+    }
+
+    /** Sets the test of whether a lost room of unknown members may cite an upload. That defers only its deletion, and no denial. */
+    public void setLostRoomCheck(Predicate<MediaId> check) {
+        mayLackRooms = check;
     }
 
     /** Sets the test of whether a user has forgotten a room, whose events then give that user no right to a file. */
@@ -488,9 +494,9 @@ public final class MediaService {
             String uploader = context.files().findUploader(id);
             boolean endsRetention = context.files().isRetained(id)
                     && streamLocalSenders(id).noneMatch(sender -> sender.equals(uploader));
-            if ((!isCited || endsRetention) && uploader != null && mayLackCitations.test(id)) {
-                if (!isCited) {
-                    uncitedFiles.recordDeferredErasure(id);
+            if ((!isCited || endsRetention) && uploader != null && mustDeferDeletion(id)) {
+                if (!isCited && !mayLackCitations.test(id)) {
+                    revocations.revokeGrants(id);
                 }
                 deferredDeletions.add(id);
                 deletionAlarm.wakeAfter(DELETION_RETRY_MILLIS);
@@ -514,9 +520,13 @@ public final class MediaService {
         });
     }
 
+    private boolean mustDeferDeletion(MediaId id) {
+        return mayLackCitations.test(id) || mayLackRooms.test(id);
+    }
+
     private void retryDeletions() {
         deferredDeletions.stream()
-                .filter(id -> isCited(id) || !mayLackCitations.test(id))
+                .filter(id -> isCited(id) || !mustDeferDeletion(id))
                 .toList()
                 .forEach(this::deleteAfterSync);
         if (!deferredDeletions.isEmpty()) {

@@ -113,13 +113,6 @@ final class UncitedFiles {
         store.put(createKey(Table.CITED_UPLOADS, id), ERASED);
     }
 
-    /** Records a deletion that a citation can still cancel, unless that would end the right to the upload by its ID. */
-    void recordDeferredErasure(MediaId id) {
-        if (isUpload(id) && Arrays.equals(store.get(createKey(Table.CITED_UPLOADS, id)), CITED_IN_CLEARTEXT)) {
-            recordErasure(id);
-        }
-    }
-
     static boolean isErased(KeyValueStore store, MediaId id) {
         return Arrays.equals(store.get(createKey(Table.CITED_UPLOADS, id)), ERASED);
     }
