@@ -1,9 +1,7 @@
-# The redaction of a replaced copy of the levels demoted a user
+# The redaction of a replaced copy of the levels demotes a user
 
-- **Found by** a tester of upgrades, on real servers, with an upgrader of 0.4.0. It also showed with current servers only.
-- **How it showed.** A copy had lowered a user's level in a replacement, and a later copy had raised it. Somebody redacted the first copy, and the level fell again.
-- **Cause.** A redacted copy counts as a user's write unless a later mark attests it. The marks of the levels attested nothing, so the lower level won as a concurrent one.
-- **Fix.** They list `earlier_copies`, as the marks of other keys do, if that fits the event.
-- **Test.** `UpgradeLaterCopyTest.redactionOfAReplacedLevelsCopyDemotesNobody`.
-- **Cost.** A copy of the levels grows by up to 400 bytes.
-- **Still open.** Each mark lists 8 copies, and the newest 8 marks are read. So the level still falls once 16 copies of the levels follow the redacted one, or if only earlier releases wrote those. `redactionOfAnOldLevelsCopyDemotesNobody` is expected to fail. Reading all marks would make a room's cost quadratic in its redacted copies.
+- **Found by** a tester of upgrades, on real servers, with an upgrader of 0.4.0 (RIGHT-41). It also shows with current servers only.
+- **How it shows.** A copy has lowered a user's level in a replacement, and a later copy has raised it. Somebody redacts the first copy, and the level falls again.
+- **Cause.** A redacted copy counts as a user's write unless a later mark attests it. The marks of the levels attest nothing, so the lower level wins as a concurrent one.
+- **Attempt.** In 6610dbf8 they listed `earlier_copies`, as the marks of other keys do. But a copy of the levels then attests copies of entries that it does not replace. Its tester showed that a server without the old room wrote a demoted moderator's level back after such a redaction. That is worse, so it was undone.
+- **Tests.** `UpgradeLaterCopyTest.redactionOfAReplacedLevelsCopyDemotesNobody` and `redactionOfAnOldLevelsCopyDemotesNobody`, expected to fail.

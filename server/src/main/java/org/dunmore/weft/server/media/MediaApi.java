@@ -82,10 +82,15 @@ public final class MediaApi implements AutoCloseable {
                                         && application.users().reservesId(accountId)))));
         uploads = new Uploads(context, directory, ledger, uploadWorker);
         service.setRecoveryCheck(id -> !uploads.isUploadedSinceStart(id) && mayLackCitations(), this::isCatchingUp);
-        service.setLostRoomCheck(id -> !uploads.isUploadedSinceStart(id) && context.gateway().getRecovery().mayLackRooms());
+        service.setLostRoomCheck(id -> !uploads.isUploadedSinceStart(id)
+                && context.gateway().getRecovery().mayLackRooms());
         thumbnails = new Thumbnails(store, thumbnailWorker);
-        UploadExpiry expiry =
-                new UploadExpiry(context.eventLoop(), ledger, store, this::isCited, () -> mayLackCitations() || context.gateway().getRecovery().mayLackRooms());
+        UploadExpiry expiry = new UploadExpiry(
+                context.eventLoop(),
+                ledger,
+                store,
+                this::isCited,
+                () -> mayLackCitations() || context.gateway().getRecovery().mayLackRooms());
         expiry.adoptUnlistedUploads(directory);
         expiry.scheduleSweep();
         new UploadScrubber(context.eventLoop(), ledger, directory, store, service, scrubWorker).scheduleFirstPass();

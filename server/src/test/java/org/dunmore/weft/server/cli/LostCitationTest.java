@@ -58,7 +58,9 @@ class LostCitationTest extends FederationFixture {
         // The deferral must not keep the right of a server that has fetched a file by its ID.
         alice.sendRequest("PUT", "/rooms/" + privateRoomId + "/redact/" + encryptedId + "/1", Map.of());
         runOn("north", "erase", privateRoomId, encryptedId);
-        waitUntil(() -> assertDoesNotThrow(() -> MediaTest.downloadFile(bob, encryptedUri + "?timeout_ms=1000")).statusCode() != 200);
+        waitUntil(() -> assertDoesNotThrow(() -> MediaTest.downloadFile(bob, encryptedUri + "?timeout_ms=1000"))
+                        .statusCode()
+                != 200);
         federation.startServer("west");
         waitUntil(() -> alice.get("/joined_rooms").toString().contains(otherRoomId));
         assertThat(MediaTest.downloadFile(carol, uri).body()).isEqualTo(CONTENT);

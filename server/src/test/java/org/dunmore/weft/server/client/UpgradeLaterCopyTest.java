@@ -243,12 +243,13 @@ class UpgradeLaterCopyTest extends UpgradeFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "no mark of the levels attests a copy", withExceptions = AssertionError.class)
     void redactionOfAReplacedLevelsCopyDemotesNobody() {
         assertRedactedCopyDemotesNobody(0);
     }
 
     @Test
-    @ExpectedToFail(value = "only the marks of the newest copies attest one", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "no mark of the levels attests a copy", withExceptions = AssertionError.class)
     void redactionOfAnOldLevelsCopyDemotesNobody() {
         assertRedactedCopyDemotesNobody(15);
     }

@@ -390,19 +390,16 @@ final class StateCopier {
         }
         ObjectNode content = LevelDocument.readNumericContent(target, target.getCurrentState());
         changes.forEach(change -> LevelDocument.setEntry(content, change.entry, change.level));
-        WriteIndex.Key key = new WriteIndex.Key(EventTypes.POWER_LEVELS, "");
-        CopyMark mark = createMark(key, original, List.of());
-        ObjectNode encoded = LevelDocument.encodeChange(
-                target, content.set(CopyMark.PROPERTY, mark.json().deepCopy()));
-        mark.attestCopies(false, targetIndex.streamMarkedEvents(key).filter(targetIndex::isCopy));
-        ObjectNode attesting = encoded.deepCopy().set(CopyMark.PROPERTY, mark.json());
-        boolean fitsEvent = JsonFields.serializeValue(attesting).length <= EventBody.MAX_CONTENT_BYTES;
+        content.set(
+                CopyMark.PROPERTY,
+                createMark(new WriteIndex.Key(EventTypes.POWER_LEVELS, ""), original, List.of())
+                        .json());
         String senderId = findLateSender(
                 original.equals(getRootWrite()) ? original : original.selectEntry(changes.getFirst().entry));
         return new Copy(
                 EventTypes.POWER_LEVELS,
                 "",
-                fitsEvent ? attesting : encoded,
+                LevelDocument.encodeChange(target, content),
                 original.event().getId(),
                 senderId,
                 senderId == null);
