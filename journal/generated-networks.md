@@ -47,6 +47,9 @@ None broke P4. 11 missed the heal target, 10 the byte guard and 74 the delivery 
 
 A second sweep, from the seed 810145, ran at 7320c3be for 108 minutes at idle priority, and was stopped after 370 networks. None broke P4. 40 missed the heal target, 23 the byte guard and 205 the delivery guard. It preceded the changes to packs and to the directory.
 
+The remaining 486, from the seed 810515, ran at 0aa6b867. 40 missed the heal target, 31 the byte guard and 261 the delivery guard. The sweep reported one break of P4, for the seed 810968.
+That is its fixed timeout of 90 s: the gap needs 135 s on its link. With a timeout of 400 s, at 8ec6a34b, it healed in 150 s, for a bound of 213.
+
 `scenarios/camps.json` with the seeds 4701 to 4703 and `--fill-rate 4000` healed in 126, 121 and 124 s in the simulator, for bounds of 119, 121 and 112 s, so two broke P4.
 In those two, duplicates are under 1% of the slowest uplink. The gap has about half of it, and headers, acknowledgements, live events and control messages have most of the rest.
 

@@ -30,3 +30,13 @@ Both use a partial view, and take the first `/sync` response without a room for 
 
 With a client that continues to sync, all 17 runs on two servers passed at `58e5ff67`. In four of them the first response was empty, and the rooms followed within 1.3 s.
 The second script also failed unchanged at `0aa6b867`. The test is `RolledBackTokenTest.partialViewGetsAPendingRoomAfterAnEmptyResponse`.
+
+## The run before release 0.5.0
+
+At `a7b328b2`, 266 of 276 scripts passed. Two of the others are those above.
+
+| Scripts | Cause |
+|---|---|
+| `added_archive_is_not_filled`, `evicted_mention_loses_push`, `redaction_breaks_log_of_evicted_room`, `redaction_defeats_second_copy`, `unlogged_evicted_room_is_reported_copied` | Their set-up waits for an eviction with fewer than two archives, which no longer happens |
+| `bundle_never_completes`, `bundle_never_ends_recovery` | [A bundle does not end the wait for accounts](bugs/bundle-ends-wait-for-accounts.md). Both pass after `weft accept-data-loss` |
+| `low_disk_server_stops_serving_peers` | It fills the disk once, and the free space can rise above the reserve again. With repeated filling it passed seven runs |

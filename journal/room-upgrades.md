@@ -78,6 +78,7 @@ With both, the moderator of `UpgradeEquivalenceTest` acts in every room. Only th
 
 Rooms of the versions 12 and org.dunmore.weft.1 keep their faults until they are upgraded, so servers were to upgrade them by themselves, once a tester had found no loss, disclosure or regained right in upgrades.
 That has not happened. The last testers found the four regained rights above, and a claimed predecessor with which an outsider closed a foreign room. An automatic upgrade would expose every old room to such bugs, without anybody's decision, so it is not built.
+The testers of the release's last fixes found over a dozen further regained rights and disclosures in upgrades. Most are fixed, but two fixes had to be undone, and each new tester found more.
 
 ## Mistakes
 
