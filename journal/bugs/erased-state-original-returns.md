@@ -7,4 +7,4 @@
 - **Fix.** The origin also erases an original whose copy has only its remnant. `EventReissuer` stores the erasure code of an abandoned one.
 - **Test.** `ReturnedStateErasureTest.originalWhoseCopyIsItsRemnantIsErasedAgain` and `erasedOriginalWithoutACopyIsErasedAgain`.
 - **Cost.** A rebuild also drops the text of a state event whose redaction is in quarantine. Its original then loses the text too, even if a heal cancels that redaction.
-- **Limit.** The code of an abandoned event needs the server log. If a late member returns that event with its text, the origin erases it at its next start.
+- **Limit.** The code of an abandoned event needs the server log. [A late member](late-member-returns-erased-topic.md) can return that event too.

@@ -22,6 +22,7 @@ public final class ErasureCodes {
     private static final Pattern CODE = Pattern.compile("\\$[\\w-]{43}(\\.[\\w-]{43})?");
 
     private final KeyValueStore store;
+    private BiConsumer<RoomId, EventId> missingEventListener = (_, _) -> {};
 
     ErasureCodes(KeyValueStore store) {
         this.store = store;
@@ -61,6 +62,12 @@ public final class ErasureCodes {
     /** The same for an event that the room lacks. Its remnant must be verifiable, as that of any event with a proof is. */
     public void recordErasure(RoomId roomId, EventId erasedId) {
         storeCode(roomId, erasedId.toString());
+        missingEventListener.accept(roomId, erasedId);
+    }
+
+    /** Sets the callback for each call of {@link #recordErasure(RoomId, EventId)}. */
+    public void setMissingEventListener(BiConsumer<RoomId, EventId> listener) {
+        missingEventListener = listener;
     }
 
     private void storeCode(RoomId roomId, String code) {

@@ -59,6 +59,7 @@ public final class RoomRegistry {
     private final List<ErasureListener> erasureListeners = new ArrayList<>();
     private final List<Consumer<Room>> deletionListeners = new ArrayList<>();
     private final DeletedRooms deletedRooms;
+    private final ErasureCodes erasureCodes;
     private final Map<RoomId, PendingRestrictions> restrictionsByRoom = new HashMap<>();
     private final List<Consumer<Room>> restrictionListeners = new ArrayList<>();
     private ToIntBiFunction<Room, String> endedPositionFinder = (_, _) -> -1;
@@ -88,6 +89,7 @@ public final class RoomRegistry {
         this.store = store;
         this.identity = identity;
         this.wallClock = wallClock;
+        erasureCodes = new ErasureCodes(store);
         caches = new RoomCaches(store.createPageCache());
         Map<Integer, RoomId> storedRooms = new TreeMap<>();
         store.scanPrefix(Table.ROOMS.createKey(), (key, value) -> {
@@ -270,7 +272,7 @@ public final class RoomRegistry {
     }
 
     public ErasureCodes getErasureCodes() {
-        return new ErasureCodes(store);
+        return erasureCodes;
     }
 
     /**

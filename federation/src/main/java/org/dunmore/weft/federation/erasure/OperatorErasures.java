@@ -38,6 +38,7 @@ final class OperatorErasures {
     void startErasing(ReplicatedStore store) {
         rooms.getErasureCodes().forEachErasure(Table.ERASURE_CODES.createKey(), this::addTarget);
         store.addListener(Table.ERASURE_CODES, key -> rooms.getErasureCodes().forEachErasure(key, this::addTarget));
+        rooms.getErasureCodes().setMissingEventListener(this::addTarget);
         rooms.addAppendListener(room -> {
             List<Target> targets = missingTargets.remove(room.getId());
             if (targets != null) {
