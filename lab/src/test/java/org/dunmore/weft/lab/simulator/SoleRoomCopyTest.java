@@ -298,6 +298,60 @@ class SoleRoomCopyTest {
                 .isTrue();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a room with another server does not wait for a replica that is returning its tail",
+            withExceptions = AssertionError.class)
+    void sharedRoomWaitsWhileAConnectedReplicaReturnsItsTail() {
+        Fixture fixture = createReplicatedFixture();
+        EventId lastId = restoreBeforeTail(fixture, false);
+        addSlowReplicaLink(fixture);
+        awaitImportStart(fixture);
+
+        assertTailIsImportedWhenServed(fixture, lastId);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the wait for a paused import ends between two deliveries of the replica",
+            withExceptions = AssertionError.class)
+    void sharedRoomWaitsForTheRestOfItsTailAfterAPausedImport() {
+        Fixture fixture = createReplicatedFixture();
+        EventId lastId = restoreBeforeTail(fixture, false);
+        awaitImportStart(fixture);
+        server.getProcess().setStorageAvailable(false);
+        simulation.runFor(120_000);
+        assertThat(server.getNode().getRecovery().isServing(fixture.roomId()))
+                .as("isServing on the full disk")
+                .isFalse();
+
+        addSlowReplicaLink(fixture);
+        server.getProcess().setStorageAvailable(true);
+
+        assertTailIsImportedWhenServed(fixture, lastId);
+    }
+
+    private void addSlowReplicaLink(Fixture fixture) {
+        fixture.getNetwork().addLink(List.of(server), List.of(fixture.getServer(2)), 128_000, 50, 0);
+    }
+
+    private void awaitImportStart(Fixture fixture) {
+        int backupLength = fixture.getRoom(0).getLength();
+        simulation.runUntil(
+                () -> fixture.getRoom(0).getLength() > backupLength, 60_000, () -> "the import has not started");
+    }
+
+    private void assertTailIsImportedWhenServed(Fixture fixture, EventId lastId) {
+        RoomRecovery recovery = server.getNode().getRecovery();
+        simulation.runUntil(() -> recovery.isServing(fixture.roomId()), 600_000, () -> "the room still waits");
+        boolean hasTailWhenServed = fixture.hasEvent(0, lastId);
+        simulation.runUntil(() -> fixture.hasEvent(0, lastId), 600_000, () -> "the tail has not returned");
+
+        assertThat(hasTailWhenServed)
+                .as("the room has its tail when it is served")
+                .isTrue();
+    }
+
     /** Starts from a backup that lacks a tail of 5,000 events, while the other member is down. Returns the tail's last event. */
     private EventId restoreBeforeTail(Fixture fixture, boolean isKeptByRestore) {
         simulation.runFor(30_000);
