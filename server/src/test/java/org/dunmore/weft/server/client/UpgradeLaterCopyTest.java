@@ -254,14 +254,82 @@ class UpgradeLaterCopyTest extends UpgradeFixture {
         assertRedactedCopyDemotesNobody(15);
     }
 
+    @Test
+    @ExpectedToFail(value = "the sender's level is read after the later copy", withExceptions = AssertionError.class)
+    void laterDemotionLiftsNoBanThatAConcurrentPromotionPermitted() {
+        federation.splitOff(west);
+        String newId = upgradeRoom(creator, firstId);
+        federation.awaitQuiescence();
+        setLevel(creator, firstId, moderator, 75);
+        awaitLevel(newId, moderator, "75");
+        setThreshold(creator, newId, "ban", 75);
+        moderator.changeMembership(firstId, "ban", member.id).assertOk();
+        assertMembership(newId, member, "ban");
+        setLevel(creator, firstId, moderator, 0);
+        awaitLevel(newId, moderator, "0");
+
+        assertMembership(newId, member, "ban");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the target's level is read after the later copy", withExceptions = AssertionError.class)
+    void laterDemotionOfItsTargetRevivesNoRefusedBan() {
+        String newId = upgradeAndSettle(firstId);
+        federation.splitOff(west);
+        setLevel(creator, newId, member, 50);
+        moderator.changeMembership(firstId, "ban", member.id).assertOk();
+        federation.awaitQuiescence();
+        assertMembership(newId, member, "join");
+        setLevel(creator, firstId, member, 10);
+        awaitLevel(newId, member, "10");
+
+        assertMembership(newId, member, "join");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a default that follows the removal binds", withExceptions = AssertionError.class)
+    void moderatorWithoutAnEntryGetsAConcurrentDefaultLevel() {
+        setLevel(creator, firstId, member, 0);
+        setLevel(creator, firstId, moderator, 60);
+        setThreshold(creator, firstId, "users_default", 50);
+        String newId = upgradeAndSettle(firstId);
+        federation.splitOff(west);
+        ObjectNode levels = (ObjectNode) getState(creator, newId, EventTypes.POWER_LEVELS);
+        levels.withObjectProperty("users").remove(moderator.id);
+        putState(creator, newId, EventTypes.POWER_LEVELS, levels.toString());
+        setThreshold(admin, newId, "users_default", 0);
+        settleRooms();
+        awaitLevel(newId, moderator, "");
+        awaitValue(newId, EventTypes.POWER_LEVELS, "/users_default", "0");
+        moderator.changeMembership(firstId, "ban", member.id).assertOk();
+
+        assertMembership(newId, member, "join");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no mark of the levels attests a copy", withExceptions = AssertionError.class)
+    void redactionOfAReplacedLevelsCopyLiftsNoBan() {
+        String newId = upgradeAndSettle(firstId);
+        setLevel(creator, firstId, moderator, 0);
+        awaitLevel(newId, moderator, "0");
+        String copyId = getLevelsEventId(newId);
+        setLevel(creator, firstId, moderator, 50);
+        settleRooms();
+        moderator.changeMembership(firstId, "ban", member.id).assertOk();
+        assertMembership(newId, member, "ban");
+        creator.put("/rooms/" + newId + "/redact/" + copyId + "/1", "{}").assertOk();
+        settleRooms();
+        setLevel(creator, firstId, guest, 1);
+        awaitLevel(newId, guest, "1");
+
+        assertMembership(newId, member, "ban");
+    }
+
     private void assertRedactedCopyDemotesNobody(int otherCopyCount) {
         String newId = upgradeAndSettle(firstId);
         setLevel(creator, firstId, moderator, 10);
         settleRooms();
-        String copyId = creator.get("/rooms/" + newId + "/state/m.room.power_levels?format=event")
-                .assertOk()
-                .get("event_id")
-                .stringValue();
+        String copyId = getLevelsEventId(newId);
         setLevel(creator, firstId, moderator, 75);
         awaitLevel(newId, moderator, "75");
         for (int level = 1; level <= otherCopyCount; level++) {
@@ -276,6 +344,13 @@ class UpgradeLaterCopyTest extends UpgradeFixture {
             assertThat(readValue(roomId, EventTypes.POWER_LEVELS, "/users/" + moderator.id))
                     .isEqualTo("75");
         }
+    }
+
+    private String getLevelsEventId(String roomId) {
+        return creator.get("/rooms/" + roomId + "/state/m.room.power_levels?format=event")
+                .assertOk()
+                .get("event_id")
+                .stringValue();
     }
 
     private String upgradeAndSettle(String roomId) {
