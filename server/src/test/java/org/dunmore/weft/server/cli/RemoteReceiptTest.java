@@ -3,6 +3,7 @@ package org.dunmore.weft.server.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -330,6 +331,49 @@ class RemoteReceiptTest extends FederationFixture {
         waitUntil(() -> countReaders(lastId) == 1);
         assertThat(Stream.of(rootId, skippedReplyId, seenReplyId, mainId).map(this::countReaders))
                 .containsExactly(1, 0, 1, 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "one gap spans all skipped replies", withExceptions = AssertionError.class)
+    void messageBetweenTwoAnsweredRepliesKeepsItsReader() throws Exception {
+        Map<String, String> relation =
+                Map.of("rel_type", "m.thread", "event_id", sendMessage(carol, Map.of("body", "root")));
+        List<String> mainIds = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            sendMessage(carol, Map.of("body", "reply" + index, "m.relates_to", relation));
+            awaitEqualRooms();
+            sendMessage(bob, Map.of("body", "own" + index, "m.relates_to", relation));
+            awaitEqualRooms();
+            mainIds.add(sendMessage(carol, Map.of("body", "main" + index)));
+        }
+
+        readMainTimelineAndLaterMessage(mainIds.getLast());
+
+        assertThat(countReaders(mainIds.getFirst())).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a private receipt for a thread makes no gap", withExceptions = AssertionError.class)
+    void replyThatOnlyAPrivateThreadReceiptCoversHasNoReader() throws Exception {
+        String rootId = sendMessage(carol, Map.of("body", "root"));
+        String replyId = sendMessage(
+                carol, Map.of("body", "reply", "m.relates_to", Map.of("rel_type", "m.thread", "event_id", rootId)));
+        String mainId = sendMessage(carol, Map.of("body", "main"));
+        awaitEqualRooms();
+        bob.post("/rooms/" + roomId + "/receipt/m.read.private/" + replyId, Map.of("thread_id", rootId));
+
+        readMainTimelineAndLaterMessage(mainId);
+
+        assertThat(countReaders(replyId)).isZero();
+    }
+
+    /** Sends an app's receipt for {@code mainId}, and then the web client's for a new message. */
+    private void readMainTimelineAndLaterMessage(String mainId) throws InterruptedException {
+        String lastId = sendMessage(carol, Map.of("body", "last"));
+        awaitEqualRooms();
+        bob.post("/rooms/" + roomId + "/receipt/m.read/" + mainId, Map.of("thread_id", "main"));
+        sendArrivalReceipt("m.read", lastId);
+        waitUntil(() -> countReaders(lastId) == 1);
     }
 
     private List<JsonClient> joinLargeGroup() {
