@@ -160,6 +160,11 @@ class RestoreAccessTest extends FederationFixture {
     @Test
     void leaveWaitsForNoServerOutsideTheRoom() throws Exception {
         JsonClient bob = addSouth();
+        // A replica may hold events of the local room, so three other servers take that role before east can.
+        federation.addServer("west");
+        federation.addServer("hill");
+        JsonClient admin = federation.createAdminClient("north");
+        waitUntil(() -> admin.get("/status").at("/server_log/replicas").size() == 3);
         federation.addServer("east");
         JsonClient dave = federation.registerUser("east", "dave");
         TrainingRun.joinRoom(dave, TrainingRun.createRoom(alice, "other"), "north");
@@ -170,6 +175,12 @@ class RestoreAccessTest extends FederationFixture {
         createBackup("first");
         restoreBackup("first");
         federation.startServer("north");
+        // North has no address, and the others dial their seed only while they have no other peer.
+        List<String> replicaNames = List.of("south", "west", "hill");
+        replicaNames.forEach(federation::stopServer);
+        for (String name : replicaNames) {
+            federation.startServer(name);
+        }
 
         runOn("north", "user", "deactivate", "alice");
 
