@@ -196,7 +196,9 @@ public final class DiskBudget {
         if (deletedUploadBytes > usedBytes / (2 * MAX_WRITE_AMPLIFICATION)
                 && context.commitGate().isStorageAvailable()) {
             // A deleted copy and its mirror count as used until a purge. After a failed purge, the next check evicts.
-            return purger.purgeDisk().whenComplete((_, _) -> index.addDeletedUploadBytes(-deletedUploadBytes));
+            // After a stop, the purge fails on its own thread, which must not read the closed database.
+            return purger.purgeDisk()
+                    .whenCompleteAsync((_, _) -> index.addDeletedUploadBytes(-deletedUploadBytes), context.eventLoop());
         }
         return archives.evictHistory((usedBytes - (long) (TARGET_SHARE * budgetBytes)) / FREED_BYTES_PER_EVICTED_BYTE)
                 .thenCompose(report -> {
