@@ -37,3 +37,23 @@ The same method, without `remote-site`. The host took up to 10% of the CPU time 
 | CPU time of the run | 477, 471, 419 | 464, 496, 485 |
 
 All ranges overlap. The median of the clients of `heal-pair` is 0.8 s later, and the median server's peak memory in `moderated-stages` is 4 MiB higher.
+
+## The last fixes
+
+The same method, with all three scenarios, and no violation in any run. Small fixes of uploads and erasure in `federation` follow 6fdaf681.
+
+| Seconds | f9e41ccd | 6fdaf681 |
+|---|---|---|
+| `heal-pair`, servers | 0.77, 0.68, 0.77 | 0.71, 0.70, 0.93 |
+| The same, clients | 1.99, 1.79, 2.34 | 2.34, 2.25, 3.20 |
+| `moderated-stages`, first stage, servers | 2.40, 2.25, 2.41 | 2.67, 2.47, 2.78 |
+| The same, clients | 3.68, 3.30, 3.36 | 3.99, 3.72, 4.17 |
+| Second stage, servers | 1.67, 1.60, 1.75 | 2.15, 1.60, 1.79 |
+| The same, clients | 2.70, 2.74, 2.89 | 3.49, 2.83, 3.34 |
+| CPU time of the run | 444, 423, 435 | 465, 459, 474 |
+| `remote-site`, servers | 41.9, 50.0, 46.7 | 45.2, 65.3, 40.9 |
+| The same, convergence before the cut | 2.32, 1.72, 3.13 | 3.94, 5.50, 3.55 |
+| CPU time of the run | 1,520, 1,575, 1,514 | 1,568, 1,903, 1,737 |
+
+Three ranges no longer overlap: the first stage of `moderated-stages` is 0.27 s later, its CPU time is 7% higher, and `remote-site` converges 1.6 s later before its cut.
+The median server's peak memory is 9, 5 and 3 MiB higher in the three scenarios. One heal of `remote-site` took 65 s, more than any earlier one. No cause is traced.

@@ -40,3 +40,5 @@ At `a7b328b2`, 266 of 276 scripts passed. Two of the others are those above.
 | `added_archive_is_not_filled`, `evicted_mention_loses_push`, `redaction_breaks_log_of_evicted_room`, `redaction_defeats_second_copy`, `unlogged_evicted_room_is_reported_copied` | Their set-up waits for an eviction with fewer than two archives, which no longer happens |
 | `bundle_never_completes`, `bundle_never_ends_recovery` | [A bundle does not end the wait for accounts](bugs/bundle-ends-wait-for-accounts.md). Both pass after `weft accept-data-loss` |
 | `low_disk_server_stops_serving_peers` | It fills the disk once, and the free space can rise above the reserve again. With repeated filling it passed seven runs |
+
+With `--control`, 151 of the 156 scripts of parts 1 to 7 passed at `8ec6a34b`. Four of the others are in the first row. `rebuild_resends_after_dropped_join` failed in its harness on the busy machine, and passed when repeated.
