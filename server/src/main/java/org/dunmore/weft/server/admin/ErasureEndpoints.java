@@ -107,14 +107,16 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
     /** Purges the disk, and lists the redacted events whose content stays because no origin has confirmed them. */
     CompletableFuture<Response> purgeDisk() {
         return purgeAndList(MAX_PURGE_COUNT)
-                .whenComplete((_, _) -> {
-                    if (context.diskBudget().getArchives().hasUnfinishedErasures()) {
-                        throw new MatrixException(
-                                503,
-                                "M_UNKNOWN",
-                                "the disk is purged, but still has the key of an erased text that was evicted; repeat the command when a server of storage.archives is reachable");
-                    }
-                })
+                .whenCompleteAsync(
+                        (_, _) -> {
+                            if (context.diskBudget().getArchives().hasUnfinishedErasures()) {
+                                throw new MatrixException(
+                                        503,
+                                        "M_UNKNOWN",
+                                        "the disk is purged, but still has the key of an erased text that was evicted; repeat the command when a server of storage.archives is reachable");
+                            }
+                        },
+                        context.server().eventLoop())
                 .thenApply(unconfirmed -> Response.fromJson(Map.of(
                         "unconfirmed",
                         unconfirmed.stream().map(Target::describeTarget).toList(),

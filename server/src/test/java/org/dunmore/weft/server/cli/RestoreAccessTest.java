@@ -175,7 +175,7 @@ class RestoreAccessTest extends FederationFixture {
         createBackup("first");
         restoreBackup("first");
         federation.startServer("north");
-        // North has no address, and the others dial their seed only while they have no other peer.
+        // North has no address, and a restart makes the others dial their seed at once.
         List<String> replicaNames = List.of("south", "west", "hill");
         replicaNames.forEach(federation::stopServer);
         for (String name : replicaNames) {
