@@ -158,6 +158,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [measurements](measurements.md): The figures up to release 0.1.0. **Superseded** by [performance](../docs/performance.md).
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes of 0.3.0 cost together.
 - [where-a-heal-takes-time](where-a-heal-takes-time.md): The phases and waits of a heal of 150 servers on one machine, beside its limit.
+- [full-size-0.5](full-size-0.5.md): Where the time of a heal goes with 400 real servers of release 0.5.0, on fast links and on field links.
 - [cost-of-release-0.5](cost-of-release-0.5.md): The heal times after the fixes of 0.5.0.
 - [reproduction-scripts](reproduction-scripts.md): The reported bugs' scripts, and the tests that replace outdated ones.
 - [failed-seeds](failed-seeds.md): Simulator seeds that failed, and their causes.
