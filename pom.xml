@@ -15,7 +15,7 @@
 
   <properties>
     <!-- The only definition of the release number. The class Release reads it. -->
-    <revision>0.5.0</revision>
+    <revision>0.6.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <native.classifier>linux-x86_64</native.classifier>

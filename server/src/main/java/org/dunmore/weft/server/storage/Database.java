@@ -54,7 +54,7 @@ public final class Database implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
-    private static final int FORMAT_VERSION = 8;
+    private static final int FORMAT_VERSION = 9;
 
     /** From this version on, {@link Lineage} tells a backup from a directory that has lost its {@link CommitMarker}. */
     private static final int LINEAGE_FORMAT_VERSION = 6;

@@ -37,7 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
-/** Opens what the releases with data formats 3, 5, 6 and 7 wrote. scripts/create-upgrade-fixture.py made the archives. */
+/** Opens what the releases with data formats 3 and 5 to 8 wrote. scripts/create-upgrade-fixture.py made the archives. */
 @Tag("slow")
 class UpgradeTest {
     @TempDir
@@ -56,7 +56,10 @@ class UpgradeTest {
         "format-6, 2, false, true",
         "format-7, 2, true, false",
         "format-7, 2, true, true",
-        "format-7, 2, false, true"
+        "format-7, 2, false, true",
+        "format-8, 2, true, false",
+        "format-8, 2, true, true",
+        "format-8, 2, false, true"
     })
     void dataOfAnEarlierReleaseOpensWhole(String archiveName, int roomCount, boolean hasData, boolean fromBackup)
             throws Exception {
