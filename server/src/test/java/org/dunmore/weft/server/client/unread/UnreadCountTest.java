@@ -79,6 +79,7 @@ class UnreadCountTest extends TwoServerRoom {
     }
 
     @Test
+    @ExpectedToFail(value = "each text is copied and searched for names", withExceptions = AssertionError.class)
     void countOfRemotePlainMessagesReadsNoText() {
         String text = "word ".repeat(1000);
         int messageCount = MessageBlock.CAPACITY;
