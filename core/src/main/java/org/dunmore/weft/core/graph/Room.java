@@ -30,6 +30,8 @@ public final class Room {
     @Nullable
     Branch authoredBranch;
 
+    UrgentMessages.@Nullable Priority priority;
+
     private final RoomRegistry registry;
     private final KeyValueStore store;
     private final RoomId id;
@@ -138,6 +140,11 @@ public final class Room {
     void markDeleted() {
         abortPendingImport();
         isDeleted = true;
+    }
+
+    /** Returns the position of the newest urgent message, or -1. A link sends this room first to a peer that lacks it. */
+    public int getUrgentPosition() {
+        return priority == null ? -1 : priority.position();
     }
 
     /** Returns the number of stored events, merge and inert events included. */

@@ -60,6 +60,7 @@ public final class RoomRegistry {
     private final List<Consumer<Room>> deletionListeners = new ArrayList<>();
     private final DeletedRooms deletedRooms;
     private final ErasureCodes erasureCodes;
+    private final UrgentMessages urgentMessages;
     private final Map<RoomId, PendingRestrictions> restrictionsByRoom = new HashMap<>();
     private final List<Consumer<Room>> restrictionListeners = new ArrayList<>();
     private ToIntBiFunction<Room, String> endedPositionFinder = (_, _) -> -1;
@@ -90,6 +91,7 @@ public final class RoomRegistry {
         this.identity = identity;
         this.wallClock = wallClock;
         erasureCodes = new ErasureCodes(store);
+        urgentMessages = new UrgentMessages(store);
         caches = new RoomCaches(store.createPageCache());
         Map<Integer, RoomId> storedRooms = new TreeMap<>();
         store.scanPrefix(Table.ROOMS.createKey(), (key, value) -> {
@@ -98,7 +100,7 @@ public final class RoomRegistry {
         });
         storedRooms.forEach((number, roomId) -> {
             try {
-                addRoom(roomId, number);
+                urgentMessages.loadRoom(addRoom(roomId, number));
             } catch (RuntimeException e) {
                 failureHandler.accept(roomId, e);
             }
@@ -157,6 +159,7 @@ public final class RoomRegistry {
      */
     public void deleteRoom(Room room) {
         room.markDeleted();
+        urgentMessages.removeRoom(room);
         roomsById.remove(room.getId(), room);
         roomsByNumber.remove(room.getNumber());
         deletedRooms.addRoom(room.getNumber());
@@ -269,6 +272,10 @@ public final class RoomRegistry {
         return restrictionsByRoom.isEmpty()
                 ? PendingRestrictions.NONE
                 : restrictionsByRoom.getOrDefault(roomId, PendingRestrictions.NONE);
+    }
+
+    public UrgentMessages getUrgentMessages() {
+        return urgentMessages;
     }
 
     public ErasureCodes getErasureCodes() {
@@ -413,6 +420,9 @@ public final class RoomRegistry {
                     && row.accepted()
                     && !row.entry().packedBody().isMerge()) {
                 mediaUriListener.accept(room, room.getEvent(position));
+            }
+            if (row.accepted()) {
+                urgentMessages.indexEvent(room, position, row.entry());
             }
             Erasure erasure = row.entry().packedBody().erasure();
             if (erasure != null && erasure.proof() != null) {

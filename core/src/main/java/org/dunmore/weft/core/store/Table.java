@@ -40,13 +40,17 @@ public enum Table {
     UNSCRUBBED_ERASURES(0x1E, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     ERASURE_CODES(0x1F, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
 
-    // State: 0x20-0x2F
+    // State: 0x20-0x2B
     STATE_EVENTS(0x20, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     STATE_DELTAS(0x21, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     LEVEL_TABLES(0x22, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     REPAIR_BASELINES(0x23, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     REGISTER_OPERATIONS(0x24, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     REGISTER_RESOLUTIONS(0x25, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
+
+    // Urgent messages: 0x2E-0x2F
+    URGENT_MESSAGES(0x2E, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
+    ACKNOWLEDGEMENTS(0x2F, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
 
     // View: 0x30-0x3F
     REDACTIONS(0x30, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -34,6 +35,9 @@ public final class RelationIndex {
 
     /** A key holds 1 plus the index in this list, or 0 for any other type. */
     private static final List<String> AGGREGATED_TYPES = List.of(Relation.THREAD, Relation.REPLACE, Relation.REFERENCE);
+
+    /** Some emoji pickers append the variation selector U+FE0F. */
+    private static final List<String> ACKNOWLEDGEMENT_KEYS = List.of("✅", "✅\uFE0F");
 
     private final KeyValueStore store;
     private final Room room;
@@ -124,6 +128,17 @@ public final class RelationIndex {
                 .filter(event -> expected.equals(Relation.fromBody(event.getLocalBody())));
     }
 
+    /** Returns the newest indexed annotation of {@code userId} that acknowledges the parent, or null. */
+    public @Nullable Child findAcknowledgement(byte[] parentHash, String userId) {
+        StateKey user = room.getStateGraph().findUser(userId);
+        byte[] value = user == null ? null : store.get(createAcknowledgementKey(parentHash, user.index()));
+        if (value == null) {
+            return null;
+        }
+        ByteReader reader = new ByteReader(value);
+        return new Child(reader.readVarint(), EventId.read(reader), userId, reader.readLong());
+    }
+
     public static byte[] hashParent(EventId parentId) {
         return Arrays.copyOf(Sha256.hash(parentId.toBytes()), HASH_BYTES);
     }
@@ -179,8 +194,9 @@ public final class RelationIndex {
         byte[] parentHash = hashParent(relation.parentId());
         ByteWriter value = new ByteWriter();
         event.getId().write(value);
-        value.writeVarint(
-                requireNonNull(room.getStateGraph().findUser(event.getSender())).index());
+        int senderIndex =
+                requireNonNull(room.getStateGraph().findUser(event.getSender())).index();
+        value.writeVarint(senderIndex);
         store.put(
                 startKey(parentHash, AGGREGATED_TYPES.indexOf(relation.type()))
                         .writeInt(event.getPosition())
@@ -189,7 +205,26 @@ public final class RelationIndex {
         if (relation.type().equals(Relation.THREAD)) {
             store.put(startThreadKey(parentHash).toByteArray(), new byte[0]);
         }
+        if (relation.type().equals(Relation.ANNOTATION)
+                && ACKNOWLEDGEMENT_KEYS.contains(Contents.parseContent(event.getLocalBody())
+                        .at("/m.relates_to/key")
+                        .stringValue(""))) {
+            ByteWriter acknowledgement = new ByteWriter().writeVarint(event.getPosition());
+            event.getId().write(acknowledgement);
+            store.put(
+                    createAcknowledgementKey(parentHash, senderIndex),
+                    acknowledgement.writeLong(event.getTimestamp()).toByteArray());
+        }
         hasRelations = true;
+    }
+
+    private byte[] createAcknowledgementKey(byte[] parentHash, int senderIndex) {
+        return Table.ACKNOWLEDGEMENTS
+                .startKey()
+                .writeInt(room.getNumber())
+                .writeBytes(parentHash)
+                .writeInt(senderIndex)
+                .toByteArray();
     }
 
     private ByteWriter startKey(byte[] parentHash, int typeIndex) {
