@@ -32,6 +32,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
+import org.dunmore.weft.federation.admission.Penalty;
 import org.dunmore.weft.federation.archive.ArchiveSettings;
 import org.dunmore.weft.federation.archive.Archives;
 import org.dunmore.weft.federation.ban.AdvanceBans;
@@ -58,6 +59,7 @@ import org.dunmore.weft.federation.mailbox.Mailbox;
 import org.dunmore.weft.federation.media.MediaFiles;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.peer.PeerStatus;
@@ -222,6 +224,19 @@ public final class Node implements Protocol, RoomGateway {
     /** See {@link PeerManager#setPacketRoundTrips}. */
     public void setPacketRoundTrips(LongToIntFunction packetRoundTrips) {
         peers.setPacketRoundTrips(packetRoundTrips);
+    }
+
+    /** See {@link PeerManager#setPenaltyListener}. */
+    public void setPenaltyListener(Consumer<Penalty> listener) {
+        peers.setPenaltyListener(listener);
+    }
+
+    public Directory getDirectory() {
+        return peers.getDirectory();
+    }
+
+    public List<Connection> getConnections() {
+        return peers.getConnections();
     }
 
     public RoomRegistry getRooms() {

@@ -10,6 +10,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.admission.FairQueue;
+import org.dunmore.weft.federation.admission.Penalty;
 import org.dunmore.weft.federation.compression.IdShortener;
 import org.dunmore.weft.federation.link.BackgroundQueue;
 import org.dunmore.weft.federation.link.BatchInterval;
@@ -57,6 +58,8 @@ public final class Connection {
     /** A {@link Busy} covers this much more than the present throttle, because a queue of requests renews that at once. */
     private static final int BUSY_MARGIN_MILLIS = 2000;
 
+    private static final long THROTTLE_LOG_INTERVAL_MILLIS = 60_000;
+
     /** Reading stops while this much waits for the CPU. The kernel's window, not this, covers the round trip. */
     public static final int MAX_QUEUED_BYTES = 1 << 20;
 
@@ -66,6 +69,8 @@ public final class Connection {
         long handleMessage(Connection connection, Message message);
 
         void handleOverdueChanged(Connection connection);
+
+        void handlePenalty(Penalty penalty);
 
         /** {@code failed} marks the peer as unreachable. */
         void removeConnection(Connection connection, boolean failed, String cause);
@@ -151,6 +156,7 @@ public final class Connection {
     private final Set<String> assumedFeatures = new HashSet<>();
     private long failedProbeStartMillis = Scheduler.DISTANT_PAST;
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
+    private long nextThrottleLogMillis = Scheduler.DISTANT_PAST;
     private long busyEndMillis = Scheduler.DISTANT_PAST;
     private long reportedBusyEndMillis = Scheduler.DISTANT_PAST;
 
@@ -465,6 +471,11 @@ public final class Connection {
         return owner.getLinkSchedulers().isSending(getLinkName());
     }
 
+    /** Returns whether a gap of this server waits on this connection, whichever end issues the grants. */
+    public boolean hasWaitingGap() {
+        return sender.hasBulkStream();
+    }
+
     /** Each new server without a label names a site of its own, so those at one distance count as sharing a link. */
     private String getLinkName() {
         return isPeerNew && peer.getSiteLabel().isEmpty() ? "new/" + peer.getDistanceClass() : peer.getLinkName();
@@ -534,8 +545,14 @@ public final class Connection {
         long prepaidCost = Math.min(cost, overheadAllowance);
         overheadAllowance -= prepaidCost;
         peer.overheadBudget.spendTokens(scheduler.getNow(), (double) (cost - prepaidCost));
-        if (peer.overheadBudget.getAvailableMillis(scheduler.getNow()) > scheduler.getNow()) {
+        long now = scheduler.getNow();
+        if (peer.overheadBudget.getAvailableMillis(now) > now) {
             peer.evidence = "exceeded its budget for " + cause;
+            if (now >= nextThrottleLogMillis) {
+                nextThrottleLogMillis = now + THROTTLE_LOG_INTERVAL_MILLIS;
+                LOG.warn("Delaying {}: {}", peer.getName(), peer.evidence);
+                owner.handlePenalty(new Penalty(Penalty.Kind.THROTTLE, peer.getName(), peer.evidence));
+            }
         }
     }
 
@@ -557,6 +574,7 @@ public final class Connection {
                 scheduler.getNow(), peer.isOverWan() ? WAN_REFUSAL_FACTOR * owner.getOwnSiteSize() : 1);
         peer.evidence = cause;
         LOG.warn("Refusing {}: {}", peer.getName(), cause.replaceAll("\\p{Cntrl}", "?"));
+        owner.handlePenalty(new Penalty(Penalty.Kind.REFUSAL, peer.getName(), cause));
         close(true, cause);
     }
 

@@ -112,6 +112,11 @@ public final class Directory {
         return peer == null || peer.descriptor == null ? null : peer.descriptor.certificate();
     }
 
+    /** Returns the number of descriptors and revocations. */
+    public int countRecords() {
+        return records.size();
+    }
+
     /** Returns every encoded descriptor and revocation. */
     public List<byte[]> listRecords() {
         return List.copyOf(records.values());

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.peer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -12,6 +13,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.admission.FairQueue;
+import org.dunmore.weft.federation.admission.Penalty;
 import org.dunmore.weft.federation.link.BatchInterval;
 import org.dunmore.weft.federation.link.LinkSchedulers;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -93,6 +95,7 @@ public final class PeerManager {
     private final Alarm probeAlarm;
     private final LinkSchedulers linkSchedulers;
     private LongToIntFunction packetRoundTrips = _ -> -1;
+    private Consumer<Penalty> penaltyListener = _ -> {};
     private boolean storageAvailable = true;
 
     public PeerManager(NodeContext context, Listener listener) {
@@ -142,6 +145,11 @@ public final class PeerManager {
     /** {@code value} maps a connection ID to TCP's round trip in milliseconds, or to -1 for a relayed connection. */
     public void setPacketRoundTrips(LongToIntFunction value) {
         packetRoundTrips = value;
+    }
+
+    /** {@code value} receives each refusal, and for each connection at most one throttle a minute. */
+    public void setPenaltyListener(Consumer<Penalty> value) {
+        penaltyListener = value;
     }
 
     public SiteMap getSites() {
@@ -522,6 +530,11 @@ public final class PeerManager {
                 }
             }
             listener.onPeerChanged(connection.getPeer());
+        }
+
+        @Override
+        public void handlePenalty(Penalty penalty) {
+            penaltyListener.accept(penalty);
         }
 
         @Override

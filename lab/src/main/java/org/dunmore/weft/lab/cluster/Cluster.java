@@ -24,10 +24,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.federation.admission.Penalty;
 import org.dunmore.weft.lab.network.Commands;
 import org.dunmore.weft.lab.network.Flow;
 import org.dunmore.weft.lab.network.MultiHostNetwork;
@@ -45,8 +45,10 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Cluster implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(60);
-    private static final Pattern PENALTY_PATTERN =
-            Pattern.compile("WARN (Subscription - Throttling|Connection - Refusing) ");
+    private static final Map<Penalty.Kind, String> PENALTY_PREFIXES = Map.of(
+            Penalty.Kind.THROTTLE, "WARN Connection - Delaying ",
+            Penalty.Kind.REFUSAL, "WARN Connection - Refusing ",
+            Penalty.Kind.SUSPENSION, "WARN Subscription - Throttling ");
     private static final int MAX_STARTING_SERVERS = 2 * Runtime.getRuntime().availableProcessors();
 
     private final Path directory;
@@ -422,15 +424,15 @@ public final class Cluster implements AutoCloseable {
         return messages;
     }
 
-    /** Returns the lines in which this host's servers have logged a suspension or refusal of a peer. */
-    public List<String> listPenalties() throws IOException {
+    /** Returns the lines in which this host's servers have logged a penalty of {@code kind}. */
+    public List<String> listPenalties(Penalty.Kind kind) throws IOException {
         List<String> messages = new ArrayList<>();
         for (ServerEndpoint server : getServers()) {
             Path logFile = files.getLogFile(server.index());
             if (Files.exists(logFile)) {
                 new String(Files.readAllBytes(logFile), UTF_8)
                         .lines()
-                        .filter(PENALTY_PATTERN.asPredicate())
+                        .filter(line -> line.contains(PENALTY_PREFIXES.get(kind)))
                         .forEach(line -> messages.add("server " + server.index() + ": " + line));
             }
         }

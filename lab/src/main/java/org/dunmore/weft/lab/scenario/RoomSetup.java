@@ -17,8 +17,8 @@ final class RoomSetup {
     /** A remote join can fail while the servers are still discovering each other. */
     private static final long JOIN_RETRY_WINDOW_MICROS = 90_000_000;
 
-    private static final int JOIN_RETRY_DELAY_MILLIS = 250;
-    private static final int CONCURRENT_REQUESTS_PER_SERVER = 4;
+    static final int JOIN_RETRY_DELAY_MILLIS = 250;
+    static final int CONCURRENT_REQUESTS_PER_SERVER = 4;
 
     record CreatedRoom(int index, String roomId) {}
 

@@ -6,5 +6,11 @@ import picocli.CommandLine.Command;
 @Command(
         name = "scenario",
         description = "Runs scenario files.",
-        subcommands = {RunCommand.class, SimulateScenarioCommand.class, GenerateCommand.class, SweepCommand.class})
+        subcommands = {
+            RunCommand.class,
+            SimulateScenarioCommand.class,
+            ControlPlaneBenchmark.class,
+            GenerateCommand.class,
+            SweepCommand.class
+        })
 public final class ScenarioCommand {}

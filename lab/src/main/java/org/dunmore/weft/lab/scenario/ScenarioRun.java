@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.dunmore.weft.federation.admission.Penalty;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.cluster.ResourceUsage;
 import org.dunmore.weft.lab.cluster.ServerEndpoint;
@@ -114,11 +116,7 @@ final class ScenarioRun {
         report.addViolations(
                 "crash", context.hosts().gatherElements(context.cluster().describeCrashes(), String[].class));
         report.addViolations("read", context.hosts().gatherElements(problems, String[].class));
-        if (scenario.population().hostileServers().isEmpty()) {
-            report.addViolations(
-                    "honest_penalty",
-                    context.hosts().gatherElements(context.cluster().listPenalties(), String[].class));
-        }
+        List<Penalty.Kind> penaltyKinds = gatherPenalties();
         SplitDeliveryReport splitDelivery = new SplitDeliveryReport(
                 context.hosts().gatherElements(latencies.listSideCounts(), SideDeliveries.Counts[].class));
         if (options.requiresSplitDelivery) {
@@ -128,8 +126,25 @@ final class ScenarioRun {
         }
         ObjectNode json = report.gatherReport(totals, latencies, setupSeconds);
         splitDelivery.putFigures(json);
+        PenaltyCounts.putCounts(json, penaltyKinds);
         writeRunFile(executor, finalGroups, json.required("clock_error_ms"));
         return json;
+    }
+
+    /** Returns the kind of each penalty in a run without a hostile server, and reports all but throttles as violations. */
+    private List<Penalty.Kind> gatherPenalties() throws IOException {
+        List<Penalty.Kind> kinds = new ArrayList<>();
+        if (context.scenario().population().hostileServers().isEmpty()) {
+            for (Penalty.Kind kind : Penalty.Kind.values()) {
+                List<String> lines =
+                        context.hosts().gatherElements(context.cluster().listPenalties(kind), String[].class);
+                kinds.addAll(Collections.nCopies(lines.size(), kind));
+                if (kind != Penalty.Kind.THROTTLE) {
+                    report.addViolations("honest_penalty", lines);
+                }
+            }
+        }
+        return kinds;
     }
 
     /**

@@ -1,44 +1,53 @@
 package org.dunmore.weft.lab.scenario;
 
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import org.dunmore.weft.federation.admission.Penalty;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
+import tools.jackson.databind.node.ObjectNode;
 
-/** Collects the suspensions and refusals among simulated servers. Probation follows one of those. */
+/** Collects the throttles, refusals and suspensions among simulated servers. Each pair counts once for each evidence. */
 final class SimulatedPenalties {
-    /** The duration of the shortest suspension or refusal. */
+    /** The duration of the shortest suspension. */
     private static final long POLL_INTERVAL_MILLIS = 1000;
 
     private static final int MAX_LISTED_COUNT = 20;
 
-    /** The evidence for a peer whose requests only wait for its budget. */
-    private static final String BUDGET_EVIDENCE_PREFIX = "exceeded its budget";
+    private record Entry(SimulatedServer server, Penalty penalty) {}
 
-    private final Set<String> penalties = new LinkedHashSet<>();
+    private final Set<Entry> entries = new LinkedHashSet<>();
 
-    void startPolling(Simulation simulation) {
+    void startRecording(Simulation simulation) {
+        simulation.addPenaltyListener((server, penalty) -> entries.add(new Entry(server, penalty)));
         simulation.repeatAction(
                 POLL_INTERVAL_MILLIS,
                 () -> simulation.getServers().stream()
                         .filter(SimulatedServer::isRunning)
-                        .forEach(this::pollServer));
+                        .forEach(this::pollSuspensions));
     }
 
-    List<String> listPenalties() {
-        return penalties.stream().limit(MAX_LISTED_COUNT).toList();
+    /** Puts the penalties since the last call into {@code report}. */
+    void drainFigures(ObjectNode report) {
+        PenaltyCounts.putCounts(
+                report, entries.stream().map(entry -> entry.penalty.kind()).toList());
+        entries.stream()
+                .limit(MAX_LISTED_COUNT)
+                .map(entry -> "%s of %s by %s: %s"
+                        .formatted(
+                                entry.penalty.kind().name().toLowerCase(Locale.ROOT),
+                                entry.penalty.serverName(),
+                                entry.server.getName(),
+                                entry.penalty.evidence()))
+                .forEach(report.putArray("penalties")::add);
+        entries.clear();
     }
 
-    private void pollServer(SimulatedServer server) {
+    private void pollSuspensions(SimulatedServer server) {
         server.getNode()
                 .getSuspensions()
-                .forEach(suspension -> penalties.add(
-                        server.getName() + " suspended " + suspension.serverName() + ": " + suspension.evidence()));
-        server.getNode().getPeerStatuses().stream()
-                .filter(peer -> !peer.throttleEvidence().isEmpty()
-                        && !peer.throttleEvidence().startsWith(BUDGET_EVIDENCE_PREFIX))
-                .forEach(peer ->
-                        penalties.add(server.getName() + " refused " + peer.name() + ": " + peer.throttleEvidence()));
+                .forEach(suspension -> entries.add(new Entry(
+                        server, new Penalty(Penalty.Kind.SUSPENSION, suspension.serverName(), suspension.evidence()))));
     }
 }

@@ -96,10 +96,15 @@ final class SimulatedRun {
         report.put("name", scenario.name()).put("seed", scenario.cluster().seed);
         SimulatedPenalties penalties = new SimulatedPenalties();
         if (scenario.population().hostileServers().isEmpty()) {
-            penalties.startPolling(simulation);
+            penalties.startRecording(simulation);
         }
         try {
-            configureServers();
+            configureServers(simulation, scenario.cluster(), options.cpuCostFactor);
+            scenario.cluster()
+                    .hostileBehaviors
+                    .forEach((index, behavior) -> simulation
+                            .getServer(index)
+                            .setProtocolWrapper(process -> createHostileProtocol(process, behavior)));
             setUpRooms();
             startMeasurements();
             for (int index = 0; index < scenario.steps().size(); index++) {
@@ -113,7 +118,7 @@ final class SimulatedRun {
         } catch (AssertionError e) {
             report.put("failure", e.getMessage());
         }
-        penalties.listPenalties().forEach(report.putArray("penalties")::add);
+        penalties.drainFigures(report);
         new SplitDeliveryReport(traffic.latencies.listSideCounts()).putFigures(report);
         usage.putFigures(report);
         ObjectNode latencies = report.putObject("delivery_latency_ms");
@@ -126,8 +131,8 @@ final class SimulatedRun {
         return report;
     }
 
-    private void configureServers() {
-        ClusterSpec spec = scenario.cluster();
+    /** Applies all of {@code spec} but the hostile behaviors. {@code cpuCostFactor} applies to the honest servers. */
+    static void configureServers(Simulation simulation, ClusterSpec spec, double cpuCostFactor) {
         simulation.disableEventChecks();
         if (spec.labelSites) {
             spec.sites.forEach(
@@ -139,11 +144,8 @@ final class SimulatedRun {
             server.setMetered(spec.metered.contains(server.getIndex()));
             server.setBehindNat(spec.natServers.contains(server.getIndex()));
             server.setClockSkewMillis(1000 * spec.clockSkewSeconds.getOrDefault(server.getIndex(), 0L));
-            String behavior = spec.hostileBehaviors.get(server.getIndex());
-            if (behavior == null) {
-                server.setCpuCostFactor(options.cpuCostFactor);
-            } else {
-                server.setProtocolWrapper(process -> createHostileProtocol(process, behavior));
+            if (!spec.hostileBehaviors.containsKey(server.getIndex())) {
+                server.setCpuCostFactor(cpuCostFactor);
             }
         }
     }

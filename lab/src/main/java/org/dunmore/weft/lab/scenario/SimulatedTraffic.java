@@ -114,12 +114,21 @@ final class SimulatedTraffic {
         var _ = simulation.getUser(room.creator()).setMembership(getRoomId(room), user, "ban");
     }
 
+    /** Creates all rooms at once, without joins. */
+    void createEmptyRooms() {
+        population.rooms().stream()
+                .map(this::createRoom)
+                .toList()
+                .forEach(id -> roomIds.add(simulation.awaitResult(id)));
+    }
+
+    private CompletableFuture<RoomId> createRoom(Population.Room room) {
+        RoomVersion version = Objects.requireNonNullElse(room.version(), simulation.getRoomVersion());
+        return simulation.getUser(room.creator()).createRoom("public", version);
+    }
+
     void createRooms() {
-        for (Population.Room room : population.rooms()) {
-            RoomVersion version = Objects.requireNonNullElse(room.version(), simulation.getRoomVersion());
-            roomIds.add(
-                    simulation.awaitResult(simulation.getUser(room.creator()).createRoom("public", version)));
-        }
+        population.rooms().forEach(room -> roomIds.add(simulation.awaitResult(createRoom(room))));
         List<CompletableFuture<EventId>> joins = new ArrayList<>();
         for (Population.Room room : population.rooms()) {
             for (int server : room.servers()) {

@@ -78,6 +78,8 @@ public final class ServerProcess implements TimeSource {
         cpu = new SimulatedCpu(queue, server.getCpuCostFactor());
         disk = new SimulatedDisk(store, cpu, server.pageCacheBytes);
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
+        node.setPenaltyListener(
+                penalty -> simulation.penaltyListeners.forEach(listener -> listener.accept(server, penalty)));
         node.setWorkerCount(server::getWorkerCount);
         node.setPacketRoundTrips(id -> {
             SimulatedConnection connection = connectionsById.get(id);

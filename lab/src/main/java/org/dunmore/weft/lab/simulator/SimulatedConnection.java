@@ -94,7 +94,7 @@ final class SimulatedConnection implements TcpSocket.Listener {
 
     @Override
     public void onConnected() {
-        deliverInput(protocol -> protocol.onDialed(id, socket.getRoundTripMillis()));
+        deliverInput(protocol -> protocol.onDialed(id, measureRoundTripMillis()));
     }
 
     @Override
@@ -145,9 +145,13 @@ final class SimulatedConnection implements TcpSocket.Listener {
             writeHandshake(process.getIdentity().certificate(), CLIENT_FLIGHT_BYTES);
             protocol.onSecured(id, certificate);
         } else {
-            id = protocol.onAccepted(certificate, socket.getRoundTripMillis());
+            id = protocol.onAccepted(certificate, measureRoundTripMillis());
             process.registerConnection(id, this);
         }
+    }
+
+    private int measureRoundTripMillis() {
+        return socket.getRoundTripMillis() + network.drawMeasurementErrorMillis();
     }
 
     private void writeHandshake(Object payload, int length) {

@@ -27,10 +27,20 @@ public final class SimulatedNetwork {
     private final Map<Object, List<byte[]>> framesByBatch = new WeakHashMap<>();
 
     private @Nullable LinkAccounting accounting;
+    private int maxMeasurementErrorMillis;
 
     SimulatedNetwork(EventQueue queue, RandomGenerator random) {
         this.queue = queue;
         this.random = random;
+    }
+
+    /** Adds up to {@code millis} to the round trip that each end of a handshake measures, as a busy host does. */
+    public void setMaxMeasurementErrorMillis(int millis) {
+        maxMeasurementErrorMillis = millis;
+    }
+
+    int drawMeasurementErrorMillis() {
+        return maxMeasurementErrorMillis == 0 ? 0 : random.nextInt(maxMeasurementErrorMillis + 1);
     }
 
     /** Routes all traffic between two groups over one shared link. */

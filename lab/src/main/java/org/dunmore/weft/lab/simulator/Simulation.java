@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,6 +20,7 @@ import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.admission.Penalty;
 import org.dunmore.weft.federation.mailbox.MailboxHandler;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ public final class Simulation {
 
     final EventQueue queue = new EventQueue();
     final PromiseChecker checker = new PromiseChecker();
+    final List<BiConsumer<SimulatedServer, Penalty>> penaltyListeners = new ArrayList<>();
 
     private final SplittableRandom random;
     private final SimulatedNetwork network;
@@ -151,6 +154,11 @@ public final class Simulation {
 
     public void addFrameListener(FrameListener listener) {
         frameListeners.add(listener);
+    }
+
+    /** {@code listener} receives the throttles and refusals, with the server that imposes them. */
+    public void addPenaltyListener(BiConsumer<SimulatedServer, Penalty> listener) {
+        penaltyListeners.add(listener);
     }
 
     /** Starts every server that is not running, and lets the directory spread. */
