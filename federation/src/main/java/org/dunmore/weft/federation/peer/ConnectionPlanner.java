@@ -23,10 +23,6 @@ public final class ConnectionPlanner {
     /** Bounds the CPU time and sockets of the dials that the budget does not limit. */
     private static final int UNBUDGETED_DIALS_PER_SECOND = 30;
 
-    private static final long FIRST_LAZY_TIMEOUT_MILLIS = 15_000;
-    /** One handshake in 3 s. */
-    private static final int OVERDUE_LINK_BYTES_PER_SECOND = 1000;
-
     private static final long MIN_HEAL_INTERVAL_MILLIS = 1000;
     private static final int MAX_HEAL_INTERVAL_FACTOR = 16;
     private static final long POLL_MILLIS = 200;
@@ -56,8 +52,6 @@ public final class ConnectionPlanner {
     private final DialRateLimiter budget;
     private final TokenBucket unbudgetedDials =
             new TokenBucket(UNBUDGETED_DIALS_PER_SECOND, 2 * UNBUDGETED_DIALS_PER_SECOND);
-    private final TokenBucket overdueLinkBytes =
-            new TokenBucket(OVERDUE_LINK_BYTES_PER_SECOND, OVERDUE_LINK_BYTES_PER_SECOND);
     private final Alarm alarm;
     private final Map<Peer, DialNeed> needs = new HashMap<>();
     private final Set<DialNeed> openNeeds = new LinkedHashSet<>();
@@ -295,8 +289,9 @@ public final class ConnectionPlanner {
         if (now < dueMillis) {
             return dueMillis;
         }
-        if (dialer.hasDial(peer, policy.mayOverlap(need, priority, now))
-                || (!priority.isUrgent() && peer.isOverWan() && uplink.getOverloadDelayMillis(peer, now) > 0)) {
+        boolean overloaded = !priority.isUrgent() && peer.isOverWan() && uplink.getOverloadDelayMillis(peer, now) > 0;
+        boolean overdue = (overloaded || uplink.getSlowdown(now) > 1) && policy.isLinkOverdue(need, priority, now);
+        if (dialer.hasDial(peer, policy.mayOverlap(need, priority, now)) || (overloaded && !overdue)) {
             return now + POLL_MILLIS;
         }
         long timeoutMillis =
@@ -305,7 +300,7 @@ public final class ConnectionPlanner {
         Cost cost =
                 policy.findCost(need, priority, metered ? Math.max(timeoutMillis, extendedMillis) : timeoutMillis, now);
         if (cost != null) {
-            dueMillis = tryChargeOverdueLink(need, priority, cost, now) ? now : budget.tryCharge(cost, now);
+            dueMillis = tryCharge(cost, overdue, overloaded, now);
         } else if (!unbudgetedDials.tryAcquire(now)) {
             dueMillis = unbudgetedDials.getAvailableMillis(now);
         }
@@ -325,18 +320,10 @@ public final class ConnectionPlanner {
         return now + Math.min(POLL_MILLIS, policy.getRetryMillis(peer, priority));
     }
 
-    /** Charges a room's first lazy link outside the budget once it has waited too long, unless the link may be very slow. */
-    private boolean tryChargeOverdueLink(DialNeed need, DialPriority priority, Cost cost, long now) {
-        boolean overdue = priority == DialPriority.FIRST_LAZY
-                && !metered
-                && !need.isRetry()
-                && uplink.hasRateEvidence()
-                && now - Math.max(need.firstLazySinceMillis, uplink.getHealStartMillis()) >= FIRST_LAZY_TIMEOUT_MILLIS
-                && overdueLinkBytes.getAvailableMillis(now) == now;
-        if (overdue) {
-            overdueLinkBytes.spendTokens(now, cost.serverBytes());
-        }
-        return overdue;
+    /** Charges an {@code overdue} dial to the reserved share if its own share is short, or the link is {@code overloaded}. */
+    private long tryCharge(Cost cost, boolean overdue, boolean overloaded, long now) {
+        long dueMillis = overloaded ? Scheduler.NEVER : budget.tryCharge(cost, now);
+        return overdue && now < dueMillis ? Math.min(dueMillis, budget.tryCharge(cost.toReserved(), now)) : dueMillis;
     }
 
     private long getIntervalMillis(DialNeed need, DialPriority priority) {

@@ -15,6 +15,9 @@ final class DialPolicy {
     /** Further lazy links to other sites wait at most this long for a gap, which a hostile member can prolong. */
     private static final long MAX_GAP_YIELD_MILLIS = 15_000;
 
+    /** A room's first lazy link may yield for this long. It is the only path around a parent that withholds. */
+    private static final long FIRST_LAZY_TIMEOUT_MILLIS = 15_000;
+
     /** Ends before TCP's fourth SYN at 7 s, which could not be answered in time. */
     private static final long HEAL_RETRY_TIMEOUT_MILLIS = 6900;
 
@@ -103,6 +106,13 @@ final class DialPolicy {
         return priority == DialPriority.REQUIRED && hasFailedInHeal(peer, now)
                 ? Math.max(millis, HEAL_RETRY_TIMEOUT_MILLIS)
                 : millis;
+    }
+
+    /** Returns whether a room's first lazy link has waited for so long that it may pay from {@link Share#RESERVED}. */
+    boolean isLinkOverdue(DialNeed need, DialPriority priority, long now) {
+        return priority == DialPriority.FIRST_LAZY
+                && now - need.firstLazySinceMillis >= FIRST_LAZY_TIMEOUT_MILLIS
+                && (!need.isRetry() || isLinkProbablyUp(need));
     }
 
     /** Returns until when a dial leaves the links and the CPU to the latest heal. */

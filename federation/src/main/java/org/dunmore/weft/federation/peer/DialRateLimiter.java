@@ -24,6 +24,8 @@ final class DialRateLimiter {
     enum Share {
         URGENT_RETRY(360, 4000, Integer.MAX_VALUE),
         PACED_HANDSHAKE(6000, 18_000, Integer.MAX_VALUE),
+        /** For the dials that convergence needs, while their own share is lowered: a server's handshake in 3 s. */
+        RESERVED(1000, 36_000, Integer.MAX_VALUE),
         SEARCH_RETRY(240, 6000, 8),
         FIRST_PROBE(7200, 50_000, 1),
         LAZY_LINK(6000, 100_000, 1),
@@ -42,7 +44,12 @@ final class DialRateLimiter {
     }
 
     /** What a dial costs this server, and what it costs the site's links if each server of the site makes one. */
-    record Cost(Share share, int serverBytes, int siteBytes, boolean saturatedSite) {}
+    record Cost(Share share, int serverBytes, int siteBytes, boolean saturatedSite) {
+        /** Returns the same bytes as a cost of {@link Share#RESERVED}, whose rate does not depend on saturation. */
+        Cost toReserved() {
+            return new Cost(Share.RESERVED, serverBytes, siteBytes, true);
+        }
+    }
 
     /** The site's part is paid before a dial, from credit that accrues while it waits. Otherwise all would dial at once. */
     private static final class SiteCredit {

@@ -113,9 +113,11 @@ class DialRateLimiterTest implements TimeSource, ConnectionPlanner.Listener {
         assertThat(uplink.getSlowdown(now)).isEqualTo(32);
     }
 
-    @Test
-    void firstLazyLinkBypassesASlowdownAfterFifteenSeconds() {
-        uplink.recordHandshake(peers.getFirst(), 610);
+    /** A handshake of each of 50 servers takes 4.2 s of the reserved share. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstLazyLinkPaysFromTheReservedShareAfterFifteenSeconds(boolean hasRateEvidence) {
+        uplink.recordHandshake(peers.getFirst(), hasRateEvidence ? 610 : 900);
         Runnable requests = () -> {
             lastBulkMillis = now;
             planner.requestConnection(peers.get(1), DialPriority.LAZY);
@@ -123,7 +125,7 @@ class DialRateLimiterTest implements TimeSource, ConnectionPlanner.Listener {
         };
 
         assertThat(collectDials(14_000, requests)).isEmpty();
-        assertThat(collectDials(2000, requests)).isEqualTo(peers.get(2).getAddresses());
+        assertThat(collectDials(6000, requests)).isEqualTo(peers.get(2).getAddresses());
     }
 
     @Test
@@ -140,12 +142,16 @@ class DialRateLimiterTest implements TimeSource, ConnectionPlanner.Listener {
     }
 
     @Test
-    void firstLazyLinkDoesNotBypassTheBudgetOfALinkThatMayBeSlow() {
-        assertThat(collectDials(60_000, () -> {
-                    lastBulkMillis = now;
-                    planner.requestConnection(peers.getFirst(), DialPriority.FIRST_LAZY);
-                }))
-                .isEmpty();
+    void overdueFirstLazyLinksKeepTheReservedRateThroughRepeatedHeals() {
+        List<String> addresses = collectDials(135_000, () -> {
+            lastBulkMillis = now;
+            if (now % 30_000 == 0) {
+                uplink.recordRecovery(now);
+            }
+            peers.forEach(peer -> planner.requestConnection(peer, DialPriority.FIRST_LAZY));
+        });
+
+        assertThat(addresses).hasSizeBetween(24, 30);
     }
 
     /** On 24 kbit/s, overlapping dials with their repeated SYNs stalled the gap that made them fail. */
@@ -233,16 +239,19 @@ class DialRateLimiterTest implements TimeSource, ConnectionPlanner.Listener {
     }
 
     @Test
-    void overloadedSiteGetsNoOptionalDialsAlthoughAnotherLinkIsFast() {
+    void overloadedSiteGetsOnlyOverdueOptionalDialsAlthoughAnotherLinkIsFast() {
         peers.subList(0, 2).forEach(peer -> peer.reportedSiteName = "radio");
         uplink.recordRecovery(now);
 
-        assertThat(collectDials(19_000, () -> {
-                    uplink.recordPackBytes(2_000_000, now);
-                    peers.getFirst().recordRoundTrip(4000, now);
-                    peers.subList(1, 3).forEach(peer -> planner.requestConnection(peer, DialPriority.FIRST_LAZY));
-                }))
+        Runnable requests = () -> {
+            uplink.recordPackBytes(2_000_000, now);
+            peers.getFirst().recordRoundTrip(4000, now);
+            peers.subList(1, 3).forEach(peer -> planner.requestConnection(peer, DialPriority.FIRST_LAZY));
+        };
+
+        assertThat(collectDials(15_000, requests))
                 .hasSameElementsAs(peers.get(2).getAddresses());
+        assertThat(collectDials(5000, requests)).containsAll(peers.get(1).getAddresses());
     }
 
     @Test
