@@ -36,4 +36,10 @@ def fill_disk(recorder: Recorder, index: int, seconds: float) -> None:
                 raise
     time.sleep(seconds)
     filler_path.unlink()
+    # Without the sync, a later power loss restores filler_path, and the disk stays full for the rest of the run.
+    directory_descriptor = os.open(mount_directory, os.O_RDONLY)
+    try:
+        os.fsync(directory_descriptor)
+    finally:
+        os.close(directory_descriptor)
     fault["end_time"] = recorder.get_time()
