@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -16,7 +17,10 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.client.common.JsonTable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class DeviceKeysTest {
@@ -79,13 +83,33 @@ class DeviceKeysTest {
         assertThat(bo.readSync().get("device_unused_fallback_key_types")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"one_time_keys", "fallback_keys"})
+    void uploadBeforeDeviceKeysIsRefusedAndKeepsTheLogin(String property) {
+        User user = server.registerUser("cy");
+        user.post("/keys/upload", "{'" + property + "':{'signed_curve25519:a':{'key':'a'}}}")
+                .assertError(400, "M_MISSING_PARAM");
+
+        TestDevice device = new TestDevice(user);
+        device.uploadKeys(property, "a").assertOk();
+        assertThat(amal.claimKey(device)).isEqualTo("a");
+    }
+
     @Test
     void deviceWhoseKeysWereDiscardedIsLoggedOut() {
         User user = server.registerUser("cy");
+        removeLoginEpoch(Table.DEVICES, user.id, user.get("/account/whoami").getString("device_id"));
+        removeLoginEpoch(Table.ACCOUNTS, user.id);
         user.post("/keys/upload", "{}").assertOk();
         user.post("/keys/upload", "{'one_time_keys':{'signed_curve25519:a':{'key':'a'}}}")
                 .assertError(401, "M_UNKNOWN_TOKEN");
         user.get("/sync").assertError(401, "M_UNKNOWN_TOKEN");
+    }
+
+    /** Converts a row to data format 6. */
+    private void removeLoginEpoch(Table table, String... key) {
+        JsonTable rows = new JsonTable(server.store, table);
+        rows.put(requireNonNull(rows.find(key)).without("login_epoch"), key);
     }
 
     @Test

@@ -292,13 +292,27 @@ public final class Devices {
         return account != null && !isValid(device, account);
     }
 
-    /** Deletes a device that lacks a row, unless the server log can still return that. Returns the error for its request. */
-    public MatrixException endIncompleteLogin(Session session, String reason) {
+    /**
+     * Returns the error for an upload of one-time or fallback keys by a device without {@code device_keys}. It deletes only a
+     * login of data format 6 or earlier: those releases discarded {@code device_keys}, and no client uploads them twice.
+     */
+    public MatrixException handleMissingDeviceKeys(Session session) {
         if (serverLog.mayRowsReturn()) {
-            return createTokenError(true);
+            return ClientErrors.createCatchingUpError("device keys", "retry later, or include device_keys");
+        }
+        ObjectNode device = devices.findLocal(session.userId(), session.deviceId());
+        if (device == null || device.has(LOGIN_EPOCH)) {
+            return new MatrixException(
+                    400,
+                    "M_MISSING_PARAM",
+                    "device " + session.deviceId()
+                            + " has no device_keys; upload them before or with one_time_keys and fallback_keys");
         }
         deleteDevice(session.userId(), session.deviceId());
-        return new MatrixException(401, "M_UNKNOWN_TOKEN", reason);
+        return new MatrixException(
+                401,
+                "M_UNKNOWN_TOKEN",
+                "the server has no device_keys of this device, because an earlier release discarded them; log in again");
     }
 
     public boolean hasDevice(String userId, String deviceId) {

@@ -36,10 +36,7 @@ final class KeyUploadEndpoint {
         if (identity != null) {
             storeIdentity(session, validateIdentity(device, identity, LocalKeys.MAX_KEY_BYTES));
         } else if (localKeys.findDeviceKeys(device) == null && !(newOneTimeKeys.isEmpty() && fallbackKeys.isEmpty())) {
-            // No client uploads its identity twice, so nobody could ever encrypt to this device.
-            throw devices.endIncompleteLogin(
-                    session,
-                    "the server has no device_keys of this device, because an earlier release discarded them; log in again");
+            throw devices.handleMissingDeviceKeys(session);
         }
         if (!fallbackKeys.isEmpty()) {
             localKeys.setFallbackKeys(device, fallbackKeys);
