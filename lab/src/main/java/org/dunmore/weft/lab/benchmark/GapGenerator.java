@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.benchmark;
 
+import org.dunmore.weft.core.auth.RoomVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -42,12 +43,16 @@ final class GapGenerator {
     private static final int LIVE_PACK_SIZE = 32;
     private static final int MESSAGES_PER_STATE_CHANGE = 500;
 
+    /** As in a scenario's moderation. A pack keeps a signature of each active chain at each kick. */
+    private static final int MESSAGES_PER_KICK = 2000;
+
     private final EventCodec codec = new EventCodec();
     private final RandomGenerator random = new SplittableRandom(1);
     private final TextGenerator text =
             new TextGenerator(new Traffic(1, SENDER_ZIPF, 55, 450, Traffic.Text.ENGLISH, 0, 0));
     private final RoomRegistry rooms = createRegistry(new MemoryStore(), "creator.test");
-    private final Room room = rooms.createRoom("@creator:creator.test", "{}".getBytes(UTF_8));
+    private final Room room = rooms.createRoom("@creator:creator.test",
+            "{\"room_version\":\"%s\"}".formatted(RoomVersion.getNewestSupported(List.of()).getIdentifier()).getBytes(UTF_8));
     private final List<ServerIdentity> origins;
     private final int delayCount;
     private final Map<ServerKey, Event> heads = new HashMap<>();
@@ -71,6 +76,9 @@ final class GapGenerator {
                         EventTypes.JOIN_RULES,
                         "",
                         "{\"join_rule\":\"public\"}".getBytes(UTF_8)));
+        String levels = "{\"users\":{\"" + getUserId(0) + "\":50}}";
+        rooms.authorEvent(
+                room, new EventBody("@creator:creator.test", EventTypes.POWER_LEVELS, "", levels.getBytes(UTF_8)));
         tips.addAll(room.getTipIds());
     }
 
@@ -97,7 +105,11 @@ final class GapGenerator {
         }
         for (int index = 0; index < messageCount; index++) {
             int user = senders.drawIndex(random);
-            if (index % MESSAGES_PER_STATE_CHANGE == 0) {
+            if ((index + 1) % MESSAGES_PER_KICK == 0) {
+                String target = getUserId(userCount - 1 - random.nextInt(userCount / 10));
+                byte[] leave = "{\"membership\":\"leave\"}".getBytes(UTF_8);
+                addEvent(0, new EventBody(getUserId(0), EventTypes.MEMBER, target, leave));
+            } else if (index % MESSAGES_PER_STATE_CHANGE == 0) {
                 addEvent(user, createJoin(getUserId(user)));
             }
             String content = "{\"msgtype\":\"m.text\",\"body\":"

@@ -33,12 +33,12 @@ import org.dunmore.weft.server.transport.Sockets;
  *
  * <pre>
  * write FILE EVENTS ORIGINS DELAY covering|every   generates a gap; DELAY is the number of events in flight
- * read FILE DIRECTORY                              imports and serves it three times, first in a cold JVM
+ * read FILE DIRECTORY [ROUNDS]                     imports and serves it, first in a cold JVM; 3 rounds by default
  * </pre>
  */
 public final class IngestBenchmark {
     private static final int PACK_SIZE = 4096;
-    private static final int ROUND_COUNT = 3;
+    private static final int DEFAULT_ROUND_COUNT = 3;
 
     private IngestBenchmark() {}
 
@@ -54,7 +54,8 @@ public final class IngestBenchmark {
         RoomId roomId = RoomId.read(input);
         List<byte[]> packs = input.readList(
                 Integer.MAX_VALUE, "pack count", reader -> reader.readSizedBytes(PackCodec.MAX_BYTES, "pack length"));
-        for (int round = 0; round < ROUND_COUNT; round++) {
+        int roundCount = arguments.length > 3 ? Integer.parseInt(arguments[3]) : DEFAULT_ROUND_COUNT;
+        for (int round = 0; round < roundCount; round++) {
             System.out.print(round == 0 ? "cold: " : "warm: ");
             measureRound(roomId, packs, Path.of(arguments[2], "round-" + round));
         }
@@ -79,8 +80,11 @@ public final class IngestBenchmark {
                 GroupCommitter committer = new GroupCommitter(database, eventLoop, new FailingListener())) {
             RoomRegistry rooms = GapGenerator.createRegistry(committer.getStore(), "receiver.test");
             Room room = rooms.openRoom(roomId);
-            long startNanos = getCpuNanos();
-            for (byte[] pack : packs) {
+            long startNanos = 0;
+            for (int index = 0; index < packs.size(); index++) {
+                byte[] pack = packs.get(index);
+                // The first pack holds the joins, which precede a split.
+                startNanos = index == 1 ? getCpuNanos() : startNanos;
                 eventLoop
                         .submit(() -> {
                             byte[] key = Table.PACKS.createKey(0, room.getLength());
@@ -99,7 +103,7 @@ public final class IngestBenchmark {
             System.out.printf(
                     Locale.ROOT,
                     "import %.2f, serve %.2f microseconds of CPU an event%n",
-                    (importedNanos - startNanos) / 1000.0 / room.getLength(),
+                    (importedNanos - startNanos) / 1000.0 / (room.getLength() - PackCodec.readEventCount(packs.getFirst())),
                     (getCpuNanos() - importedNanos) / 1000.0 / room.getLength());
             Sockets.stopEventLoop(eventLoop);
         }
