@@ -24,7 +24,7 @@ list_stages() {
   for file in ./*/package.json; do
     basename "$(dirname "$file")"
   done
-  printf '%s\n' rebuild operations cluster multi-host full-disk format shell
+  printf '%s\n' rebuild operations cluster multi-host full-disk format shell python
   for file in scenarios/ci/*.json; do
     echo "scenario-$(basename "$file" .json)"
   done
@@ -36,6 +36,7 @@ find_skip_reason() {
     java | format) ;;
     operations) find_missing_programs curl jq openssl ;;
     shell) find_missing_programs shellcheck ;;
+    python) find_missing_programs black flake8 mypy ;;
     rebuild) if ((EUID == 0)); then find_missing_programs strace mkfs.ext4; else echo "mounts need root"; fi ;;
     checker | docs) find_node_problem "$MIN_NODE_VERSION" ;;
     interop | web)
@@ -90,6 +91,11 @@ run_stage() {
   case $1 in
     format) mvn -q -B -Dstyle.color=never spotless:check ;;
     shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh ;;
+    python)
+      black --check --diff --quiet --line-length 120 scripts
+      flake8 --max-line-length 120 scripts
+      mypy --strict scripts/*.py
+      ;;
     java | cluster | multi-host | operations | full-disk | rebuild) "scripts/test-$1.sh" ;;
     scenario-*) ./weft scenario run "scenarios/ci/${1#scenario-}.json" --report "$OUTPUT_DIRECTORY/$1.json" ;;
     interop | web) cd "$1" && PATH=$NODE_PREFIX/bin:$PATH npm test ;;
