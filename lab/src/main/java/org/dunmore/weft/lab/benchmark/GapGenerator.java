@@ -1,6 +1,5 @@
 package org.dunmore.weft.lab.benchmark;
 
-import org.dunmore.weft.core.auth.RoomVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerIdentity;
@@ -51,8 +51,11 @@ final class GapGenerator {
     private final TextGenerator text =
             new TextGenerator(new Traffic(1, SENDER_ZIPF, 55, 450, Traffic.Text.ENGLISH, 0, 0));
     private final RoomRegistry rooms = createRegistry(new MemoryStore(), "creator.test");
-    private final Room room = rooms.createRoom("@creator:creator.test",
-            "{\"room_version\":\"%s\"}".formatted(RoomVersion.getNewestSupported(List.of()).getIdentifier()).getBytes(UTF_8));
+    private final Room room = rooms.createRoom(
+            "@creator:creator.test",
+            "{\"room_version\":\"%s\"}"
+                    .formatted(RoomVersion.getNewestSupported(List.of()).getIdentifier())
+                    .getBytes(UTF_8));
     private final List<ServerIdentity> origins;
     private final int delayCount;
     private final Map<ServerKey, Event> heads = new HashMap<>();

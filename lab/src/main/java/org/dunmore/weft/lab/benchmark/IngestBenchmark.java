@@ -103,7 +103,9 @@ public final class IngestBenchmark {
             System.out.printf(
                     Locale.ROOT,
                     "import %.2f, serve %.2f microseconds of CPU an event%n",
-                    (importedNanos - startNanos) / 1000.0 / (room.getLength() - PackCodec.readEventCount(packs.getFirst())),
+                    (importedNanos - startNanos)
+                            / 1000.0
+                            / (room.getLength() - PackCodec.readEventCount(packs.getFirst())),
                     (getCpuNanos() - importedNanos) / 1000.0 / room.getLength());
             Sockets.stopEventLoop(eventLoop);
         }

@@ -51,6 +51,7 @@ public final class EventSender {
     private final LatencyRecorder latencies;
     private final GapMeter gapMeter;
     private final Retractions retractions;
+    private final SyncClients syncClients;
     private final AtomicLong transactionCount = new AtomicLong();
     private final Map<String, Long> outcomeCounts = new ConcurrentHashMap<>();
 
@@ -61,7 +62,9 @@ public final class EventSender {
             SendLedger ledger,
             LatencyRecorder latencies,
             GapMeter gapMeter,
-            Retractions retractions) {
+            Retractions retractions,
+            SyncClients syncClients) {
+        this.syncClients = syncClients;
         this.retractions = retractions;
         this.accounts = accounts;
         this.clock = clock;
@@ -87,6 +90,7 @@ public final class EventSender {
         final Request request;
         final int server;
         final String transactionId = "t" + transactionCount.incrementAndGet();
+        final int shownCount;
         final long sentMicros = clock.getMicros();
         final CompletableFuture<Outcome> result = new CompletableFuture<>();
         int attemptCount;
@@ -94,6 +98,9 @@ public final class EventSender {
         Send(Request request) {
             this.request = request;
             server = accounts.getPopulation().getServerOf(request.user);
+            shownCount = request.stateKey == null && accounts.getPopulation().isHonest(server)
+                    ? syncClients.getObserver(server).getEventCount(request.room)
+                    : 0;
         }
 
         void startAttempt() {
@@ -124,7 +131,7 @@ public final class EventSender {
             if (accounts.getPopulation().isHonest(server)) {
                 if (!retractions.mayBeHidden(accounts.getUserId(request.user), request.type)) {
                     ledger.addConfirmation(new SendLedger.Confirmation(
-                            request.room, server, EventId.parse(eventId), sentMicros, nowMicros));
+                            request.room, server, EventId.parse(eventId), sentMicros, nowMicros, shownCount));
                 }
                 gapMeter.recordEvent(
                         request.room,

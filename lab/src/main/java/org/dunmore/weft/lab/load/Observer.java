@@ -1,11 +1,14 @@
 package org.dunmore.weft.lab.load;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -99,6 +102,31 @@ public final class Observer {
         synchronized (this) {
             return index >= 0 && receivedIndexes.get(index);
         }
+    }
+
+    synchronized int getEventCount(int room) {
+        return getTimeline(room).eventIndexes.size();
+    }
+
+    /** Returns those of {@code candidates} that the current disk supplied among the first {@code eventCount} of {@code room}. */
+    public List<EventId> findEarlierEvents(int room, int eventCount, Collection<EventId> candidates) {
+        Int2ObjectMap<EventId> candidatesByIndex = new Int2ObjectOpenHashMap<>();
+        candidates.forEach(id -> candidatesByIndex.put(table.findFirstIndex(id), id));
+        List<EventId> earlierEvents = new ArrayList<>();
+        synchronized (this) {
+            candidatesByIndex.keySet().removeIf(index -> index < 0 || !receivedIndexes.get(index));
+            Timeline timeline = getTimeline(room);
+            for (int offset = timeline.eventIndexes.size() - 1;
+                    offset >= timeline.currentDiskOffset && !candidatesByIndex.isEmpty();
+                    offset--) {
+                EventId id = candidatesByIndex.remove(
+                        table.getEntry(timeline.eventIndexes.getInt(offset)).firstIndex());
+                if (id != null && offset < eventCount) {
+                    earlierEvents.add(id);
+                }
+            }
+        }
+        return earlierEvents;
     }
 
     /** Returns whether {@code /sync} must deliver every event of {@code room} since set-up. */

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The events that this host's honest servers confirmed, by origin and room. Thread-safe. */
 public final class SendLedger {
-    public record Confirmation(int room, int origin, EventId id, long sentMicros, long confirmedMicros) {}
+    /** @param shownCount the length of the timeline of the origin's observer before a message's first request, else 0 */
+    public record Confirmation(
+            int room, int origin, EventId id, long sentMicros, long confirmedMicros, int shownCount) {}
 
     private record Chain(int room, int origin) {}
 

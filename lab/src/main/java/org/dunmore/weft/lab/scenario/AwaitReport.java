@@ -38,9 +38,13 @@ record AwaitReport(
         long missingEventCount = gap.missingEventCount();
         long contactBytes =
                 hosts.stream().mapToLong(host -> host.bytes.contactBytes()).sum();
+        long auditEndMicros = servers.serverResults().stream()
+                .mapToLong(ServerResult::auditEndMicros)
+                .reduce(servers.endMicros(), Math::max);
         ObjectNode json = MatrixClient.createObject()
                 .put("step", heal.stepIndex())
                 .put("seconds", getSeconds())
+                .put("audit_seconds", convertToSeconds(auditEndMicros - clockStartMicros))
                 .put("small_rooms_seconds", convertToSeconds(servers.smallRoomsEndMicros() - clockStartMicros))
                 .put("client_catch_up_seconds", convertToSeconds(clientsEndMicros - clockStartMicros))
                 .put("missing_events", missingEventCount)

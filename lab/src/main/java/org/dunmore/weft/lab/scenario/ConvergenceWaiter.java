@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +28,24 @@ final class ConvergenceWaiter {
     /** An event that all servers of a room's group must serve. A group is named by its first server. */
     record Target(int room, int group, String eventId, long confirmedMicros) {}
 
+    /** An event on which another target of the same room and group depends. */
+    record Ancestor(int group, String eventId) {}
+
     /**
      * When one server served its targets.
      *
+     * @param auditEndMicros when it had also answered for the targets that others imply
      * @param smallRoomsEndMicros the same for the rooms of classes that no step fills
      * @param lastMissingRoom the room that was incomplete for longest, or {@link EventProbe#NO_ROOM}
      * @param problem empty unless the deadline passed
      */
-    record ServerResult(int server, long endMicros, long smallRoomsEndMicros, int lastMissingRoom, String problem) {}
+    record ServerResult(
+            int server,
+            long endMicros,
+            long auditEndMicros,
+            long smallRoomsEndMicros,
+            int lastMissingRoom,
+            String problem) {}
 
     /** @param problems empty unless the deadline passed */
     record Result(long endMicros, long smallRoomsEndMicros, List<ServerResult> serverResults, List<String> problems) {}
@@ -77,7 +88,7 @@ final class ConvergenceWaiter {
 
     /** Waits until the servers serve each origin's last events, and with {@code compareDigests} are also equal. */
     Result awaitServers(boolean compareDigests) throws IOException {
-        Result result = summarizeResults(probeServers());
+        Result result = summarizeResults(probeServers(!compareDigests));
         if (!result.problems.isEmpty()) {
             return result;
         }
@@ -94,7 +105,7 @@ final class ConvergenceWaiter {
         }
         // Observers tell what a group holds of an unreachable origin, and they may have lagged behind their servers.
         List<String> problems = awaitClients();
-        List<ServerResult> secondResults = probeServers();
+        List<ServerResult> secondResults = probeServers(true);
         if (!problems.isEmpty()) {
             return new Result(
                     context.hosts().awaitBarrier(), result.smallRoomsEndMicros, result.serverResults, problems);
@@ -136,10 +147,17 @@ final class ConvergenceWaiter {
                         .join();
     }
 
-    private List<ServerResult> probeServers() throws IOException {
+    /** Digests must be read right after the end of the probes, so they need {@code usesAncestry} to be false. */
+    private List<ServerResult> probeServers(boolean usesAncestry) throws IOException {
+        List<SendLedger.Confirmation> lastEvents = ledger.findLastEvents(goal.boundaryMicros);
+        Set<Target> targets =
+                new LinkedHashSet<>(context.hosts().gatherElements(collectTargets(lastEvents), Target[].class));
+        Set<Ancestor> ancestors = usesAncestry
+                ? Set.copyOf(context.hosts().gatherElements(findAncestors(targets, lastEvents), Ancestor[].class))
+                : Set.of();
         Map<Integer, List<EventProbe.ExpectedEvent>> eventsByServer = new TreeMap<>();
         localServers.forEach(server -> eventsByServer.put(server, new ArrayList<>()));
-        for (Target target : new LinkedHashSet<>(context.hosts().gatherElements(collectTargets(), Target[].class))) {
+        for (Target target : targets) {
             EventProbe.ExpectedEvent event = new EventProbe.ExpectedEvent(
                     target.room,
                     context.accounts().getRoomId(target.room),
@@ -154,14 +172,43 @@ final class ConvergenceWaiter {
         }
         expectedEvents = eventsByServer;
         List<ServerResult> results = Tasks.mapItems(
-                eventsByServer.entrySet(), Integer.MAX_VALUE, entry -> probeServer(entry.getKey(), entry.getValue()));
+                eventsByServer.entrySet(),
+                Integer.MAX_VALUE,
+                entry -> probeServer(entry.getKey(), entry.getValue(), ancestors));
         return context.hosts().gatherElements(results, ServerResult[].class);
     }
 
+    /** By P2, a message depends on all that the observer of its origin had received before its first request. */
+    private List<Ancestor> findAncestors(Set<Target> targets, List<SendLedger.Confirmation> lastEvents) {
+        Map<List<Integer>, Set<EventId>> candidatesByRoomAndGroup = new HashMap<>();
+        for (Target target : targets) {
+            candidatesByRoomAndGroup
+                    .computeIfAbsent(List.of(target.room, target.group), _ -> new HashSet<>())
+                    .add(EventId.parse(target.eventId));
+        }
+        List<Ancestor> ancestors = new ArrayList<>();
+        for (SendLedger.Confirmation event : lastEvents.stream()
+                .sorted(Comparator.comparingLong(SendLedger.Confirmation::sentMicros)
+                        .reversed())
+                .toList()) {
+            int group = groupOfServer.get(event.room()).getOrDefault(event.origin(), -1);
+            Set<EventId> candidates = candidatesByRoomAndGroup.getOrDefault(List.of(event.room(), group), Set.of());
+            if (candidates.contains(event.id())) {
+                for (EventId id : syncClients
+                        .getObserver(event.origin())
+                        .findEarlierEvents(event.room(), event.shownCount(), candidates)) {
+                    candidates.remove(id);
+                    ancestors.add(new Ancestor(group, id.toString()));
+                }
+            }
+        }
+        return ancestors;
+    }
+
     /** A group holds the last events of its own servers. Of any other origin it holds what its observers received. */
-    private Set<Target> collectTargets() {
+    private Set<Target> collectTargets(List<SendLedger.Confirmation> lastEvents) {
         Set<Target> targets = new LinkedHashSet<>();
-        for (SendLedger.Confirmation event : ledger.findLastEvents(goal.boundaryMicros)) {
+        for (SendLedger.Confirmation event : lastEvents) {
             Integer group = groupOfServer.get(event.room()).get(event.origin());
             if (group != null) {
                 targets.add(new Target(event.room(), group, event.id().toString(), event.confirmedMicros()));
@@ -197,7 +244,7 @@ final class ConvergenceWaiter {
                 .collect(Collectors.toSet());
     }
 
-    private ServerResult probeServer(int server, List<EventProbe.ExpectedEvent> events) {
+    private ServerResult probeServer(int server, List<EventProbe.ExpectedEvent> events, Set<Ancestor> ancestors) {
         MatrixClient reader = context.accounts().getReader(server);
         Map<Boolean, List<EventProbe.ExpectedEvent>> eventsByIsLarge = events.stream()
                 .collect(Collectors.partitioningBy(event -> filledClasses.contains(
@@ -207,6 +254,9 @@ final class ConvergenceWaiter {
                 2,
                 isLarge -> EventProbe.awaitEvents(
                         requireNonNull(eventsByIsLarge.get(isLarge)),
+                        event -> ancestors.contains(new Ancestor(
+                                requireNonNull(groupOfServer.get(event.room()).get(server)),
+                                event.id().toString())),
                         syncClients.getObserver(server)::hasReceived,
                         event -> reader.getEvent(event.roomId(), event.id().toString()),
                         context.clock(),
@@ -221,6 +271,7 @@ final class ConvergenceWaiter {
         return new ServerResult(
                 server,
                 Math.max(small.endMicros(), large.endMicros()),
+                Math.max(small.auditEndMicros(), large.auditEndMicros()),
                 small.endMicros(),
                 results.stream()
                         .filter(result -> result.lastMissingRoom() != EventProbe.NO_ROOM)

@@ -27,18 +27,41 @@ final class EventProbe {
 
     /**
      * @param endMicros when the last event was served, or the deadline passed
+     * @param auditEndMicros when the ancestors had been requested too
      * @param lastMissingRoom the room of the last event that a request found missing, or {@link #NO_ROOM}
      */
-    record Result(long endMicros, int lastMissingRoom, List<ExpectedEvent> missingEvents) {}
+    record Result(long endMicros, long auditEndMicros, int lastMissingRoom, List<ExpectedEvent> missingEvents) {}
 
     private EventProbe() {}
 
     /**
-     * Requests the newest event until it is served, because its arrival nearly implies the others'.
+     * Ends when the server serves all {@code events} but the ancestors, which P2 then implies. Those are requested afterwards,
+     * and that time counts only if one of them is missing.
      *
+     * @param isAncestor holds only for events on which another of {@code events} depends
      * @param isReceived holds for events that the server has already delivered through {@code /sync}
      */
     static Result awaitEvents(
+            List<ExpectedEvent> events,
+            Predicate<ExpectedEvent> isAncestor,
+            Predicate<EventId> isReceived,
+            Function<ExpectedEvent, CompletableFuture<?>> requestEvent,
+            RunClock clock,
+            long deadlineMicros) {
+        Result tips = pollEvents(
+                events.stream().filter(isAncestor.negate()).toList(), isReceived, requestEvent, clock, deadlineMicros);
+        if (!tips.missingEvents.isEmpty()) {
+            return tips;
+        }
+        Result ancestors = pollEvents(
+                events.stream().filter(isAncestor).toList(), isReceived, requestEvent, clock, deadlineMicros);
+        return ancestors.lastMissingRoom == NO_ROOM && ancestors.missingEvents.isEmpty()
+                ? new Result(tips.endMicros, ancestors.endMicros, tips.lastMissingRoom, List.of())
+                : ancestors;
+    }
+
+    /** Requests the newest event until it is served, because its arrival nearly implies the others'. */
+    private static Result pollEvents(
             List<ExpectedEvent> events,
             Predicate<EventId> isReceived,
             Function<ExpectedEvent, CompletableFuture<?>> requestEvent,
@@ -68,6 +91,7 @@ final class EventProbe {
                 clock.sleepUntil(startMicros + POLL_INTERVAL_MILLIS * 1000);
             }
         }
-        return new Result(clock.getMicros(), lastMissingRoom, List.copyOf(remaining));
+        long endMicros = clock.getMicros();
+        return new Result(endMicros, endMicros, lastMissingRoom, List.copyOf(remaining));
     }
 }

@@ -86,10 +86,11 @@ final class ScenarioRun {
                             .collect(Collectors.toMap(ServerEndpoint::name, ServerEndpoint::index)),
                     retractions::mayBeHidden);
             GapMeter gapMeter = new GapMeter(scenario.population(), () -> System.nanoTime() / 1000);
-            EventSender sender = new EventSender(accounts, clock, sends, ledger, latencies, gapMeter, retractions);
+            SyncClients syncClients = new SyncClients(accounts, table, latencies, clock);
+            EventSender sender =
+                    new EventSender(accounts, clock, sends, ledger, latencies, gapMeter, retractions, syncClients);
             TrafficGenerator traffic = new TrafficGenerator(
                     scenario.cluster().seed, scenario.traffic(), accounts, sender, gapMeter, clock, retractions);
-            SyncClients syncClients = new SyncClients(accounts, table, latencies, clock);
             PendingAttachments attachments = new PendingAttachments(context, new Attachments(accounts, sender, clock));
             executor = new StepExecutor(
                     context,

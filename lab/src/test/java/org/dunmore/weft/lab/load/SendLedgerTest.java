@@ -10,7 +10,7 @@ class SendLedgerTest {
     private final SendLedger ledger = new SendLedger();
 
     private void addEvent(int origin, long sentMicros, long confirmedMicros) {
-        ledger.addConfirmation(new SendLedger.Confirmation(0, origin, EventId.ZERO, sentMicros, confirmedMicros));
+        ledger.addConfirmation(new SendLedger.Confirmation(0, origin, EventId.ZERO, sentMicros, confirmedMicros, 0));
     }
 
     @Test

@@ -45,7 +45,11 @@ class SyncResponseTest {
             assertThat(observer.findLastEvents(0, Set.of(5), 10)).containsExactly(ID);
             assertThat(observer.findLastEvents(0, Set.of(5), 9)).isEmpty();
             assertThat(observer.hasReceived(ID)).isTrue();
+            assertThat(observer.findEarlierEvents(0, 3, Set.of(ID, EventId.ZERO)))
+                    .containsExactly(ID);
+            assertThat(observer.findEarlierEvents(0, 0, Set.of(ID))).isEmpty();
             observer.handleDiskReplacement();
+            assertThat(observer.findEarlierEvents(0, 3, Set.of(ID))).isEmpty();
             assertThat(observer.hasReceived(ID)).isFalse();
             assertThat(observer.findLastEvents(0, Set.of(5), 10)).isEmpty();
         }
