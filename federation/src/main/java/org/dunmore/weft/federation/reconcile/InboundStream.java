@@ -565,7 +565,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             listener.resynchronizeStream("sent events with unknown parents");
         } catch (MalformedDataException e) {
             String cause = "sent an invalid pack: " + e.getMessage();
-            if (LivePackCodec.isLivePack(item.bytes) && isCaughtUp()) {
+            if (LivePackCodec.isLivePack(item.bytes)) {
                 listener.resynchronizeStream(cause);
             } else if (e instanceof UnprovenErasureException unproven) {
                 listener.recordUnprovenErasure(unproven.getEventId(), cause);

@@ -270,9 +270,12 @@ final class OutboundStream implements Connection.StreamWorker {
         return OutboundWork.getGapPriority(Math.max(remainingBytes, awaitsOtherPack ? PackChunk.MAX_BYTES : 0));
     }
 
-    /** Returns whether small packs are live events whose parents the peer holds, on a link where bytes are scarce. */
-    private boolean isLive() {
-        return caughtUp && mayRead && !bounded && connection.getPeer().isShared();
+    /** Returns whether the peer holds the events that a small pack cites, on a link where bytes are scarce. */
+    private boolean usesLivePacks() {
+        return (caughtUp || request.acceptsLiveGap())
+                && mayRead
+                && !bounded
+                && connection.getPeer().isShared();
     }
 
     void close() {
@@ -473,7 +476,7 @@ final class OutboundStream implements Connection.StreamWorker {
             }
         }
         unstartedCount = pendingPack == null ? 0 : PackCodec.readEventCount(pendingPack);
-        if (pendingPack != null && isLive()) {
+        if (pendingPack != null && usesLivePacks()) {
             pendingPack = LivePackCodec.shortenPack(pendingPack, room);
         }
         return pendingPack == null ? cost : cost + encodeForLink(pendingPack, getLimit());

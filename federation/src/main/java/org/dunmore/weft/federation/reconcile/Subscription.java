@@ -581,8 +581,17 @@ public final class Subscription implements InboundStream.Listener {
         inbound.replays.setHeadsComplete(suspectedForkOrigins.isEmpty() && heads.size() < Head.MAX_COUNT);
         int creditBytes = sharesGap ? inbound.awaitFirstRange() : selectInitialCredit(inbound);
         interrupted = false;
-        current.sendMessage(
-                new Subscribe(roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint, creditBytes));
+        // A live pack that caused a resynchronization would fail again, so the next stream repeats it in columns.
+        boolean acceptsLiveGap = peer.isShared() && joinCallback == null && unproductiveCount == 0;
+        current.sendMessage(new Subscribe(
+                roomId,
+                inbound.id,
+                joinCallback == null,
+                joiningUser,
+                heads,
+                resumePoint,
+                creditBytes,
+                acceptsLiveGap));
         current.chargeOverhead(HeadsBuilder.estimateCost(local.room(), heads), "subscriptions");
     }
 

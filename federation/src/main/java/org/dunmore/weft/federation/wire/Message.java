@@ -158,6 +158,7 @@ public sealed interface Message {
      * @param follow whether the stream stays open for new events
      * @param joiningUser a user of the sender who is about to join; empty if the sender is a member
      * @param creditBytes the initial credit. The source starts a pack only while it has sent fewer bytes than the credit.
+     * @param acceptsLiveGap whether packs before {@link Status#CAUGHT_UP} may have the encoding of {@link LivePackCodec}
      */
     record Subscribe(
             RoomId roomId,
@@ -166,8 +167,20 @@ public sealed interface Message {
             String joiningUser,
             List<Head> heads,
             @Nullable ResumePoint resumePoint,
-            int creditBytes)
-            implements RoomMessage {}
+            int creditBytes,
+            boolean acceptsLiveGap)
+            implements RoomMessage {
+        public Subscribe(
+                RoomId roomId,
+                int streamId,
+                boolean follow,
+                String joiningUser,
+                List<Head> heads,
+                @Nullable ResumePoint resumePoint,
+                int creditBytes) {
+            this(roomId, streamId, follow, joiningUser, heads, resumePoint, creditBytes, false);
+        }
+    }
 
     /**
      * Says that the sender's own limits delay its responses for up to {@code delayMillis}.

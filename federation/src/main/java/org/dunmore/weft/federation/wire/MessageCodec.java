@@ -406,6 +406,9 @@ public final class MessageCodec {
             out.writeVarint(point.eventCount()).writeVarint(point.length()).writeBytes(point.digest());
         }
         out.writeVarint(message.creditBytes());
+        if (message.acceptsLiveGap()) {
+            out.writeBoolean(true);
+        }
     }
 
     private static void writeListedRoom(ListedRoom room, ByteWriter out) {
@@ -442,7 +445,8 @@ public final class MessageCodec {
                                 in.readVarint(PackCodec.MAX_BYTES, "resume offset"),
                                 in.readBytes(Sha256.BYTES))
                         : null,
-                in.readVarint());
+                in.readVarint(),
+                in.getRemaining() > 0 && in.readBoolean());
     }
 
     private static List<Head> readHeads(ByteReader in) {

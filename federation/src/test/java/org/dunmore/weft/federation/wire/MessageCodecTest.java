@@ -97,6 +97,7 @@ class MessageCodecTest {
             new Backlog(room, 200_000),
             new Backlog(room, 200_000, true),
             new Subscribe(room, 5, true, "", heads, null, 0),
+            new Subscribe(room, 5, true, "", heads, null, 0, true),
             new Subscribe(room, 5, false, "@a:b", heads, new ResumePoint(9, 16_000, bytes), 400_000),
             new Message.Credit(room, 5, 180_000),
             new Message.Credit(room, 5, 0, true),

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -30,31 +31,13 @@ class LivePackTest {
     /** Replaces the first ID prefix of the next live pack that server 1 receives. */
     private byte[] replacementPrefix = {};
 
+    /** Whether server 0 receives the messages of server 1 as release 0.5.0 writes them. */
+    private boolean imitatesEarlierRelease;
+
     LivePackTest() {
         simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 2_000_000, 600, 0);
-        simulation.getServer(1).setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
-            @Override
-            public void onFrame(long connectionId, byte[] frame) {
-                Message message = MessageCodec.decode(frame);
-                if (message instanceof Message.PackChunk chunk && LivePackCodec.isLivePack(chunk.bytes())) {
-                    livePacks.add(chunk.bytes());
-                    System.arraycopy(
-                            replacementPrefix, 0, chunk.bytes(), FIRST_PREFIX_OFFSET, replacementPrefix.length);
-                    replacementPrefix = new byte[0];
-                }
-                super.onFrame(connectionId, MessageCodec.encode(message));
-            }
-
-            @Override
-            public long poll() {
-                return delegate.poll();
-            }
-
-            @Override
-            public List<Effect> drainEffects() {
-                return delegate.drainEffects();
-            }
-        });
+        filterReceivedMessages(0, message -> imitatesEarlierRelease ? convertToEarlierRelease(message) : message);
+        filterReceivedMessages(1, this::recordLivePack);
         simulation.startServers();
         roomId = simulation.createRoom(simulation.getServers());
         simulation.runFor(10_000);
@@ -89,11 +72,31 @@ class LivePackTest {
 
     @Test
     void prefixOfAnotherEventCausesResynchronizationAndNoSuspension() {
-        replacementPrefix = Arrays.copyOf(
-                simulation.getServer(1).getRoom(roomId).getEvent(1).getId().toBytes(), EventId.PREFIX_BITS / Byte.SIZE);
+        replacementPrefix = getPrefixOfOldEvent();
         sendEvent("m.room.message", "{}");
         assertThat(subscribeCount).isOne();
         assertThat(simulation.getServer(1).getNode().getSuspensions()).isEmpty();
+    }
+
+    @Test
+    void smallGapArrivesAsALivePack() {
+        healGap(10);
+        assertThat(livePacks).map(PackCodec::readEventCount).containsExactly(10);
+    }
+
+    @Test
+    void prefixOfAnotherEventInAGapCausesOneRepetitionInColumnsAndNoSuspension() {
+        replacementPrefix = getPrefixOfOldEvent();
+        healGap(10);
+        assertThat(livePacks).hasSize(1);
+        assertThat(simulation.getServer(1).getNode().getSuspensions()).isEmpty();
+    }
+
+    @Test
+    void subscriberOfAnEarlierReleaseReceivesItsGapInColumns() {
+        imitatesEarlierRelease = true;
+        healGap(10);
+        assertThat(livePacks).isEmpty();
     }
 
     @Test
@@ -119,6 +122,62 @@ class LivePackTest {
             assertThat(PackCodec.encode(PackCodec.decode(columnar))).isEqualTo(columnar);
         }
         assertThat(refusedCount).isBetween(1000, 19_000);
+    }
+
+    private void filterReceivedMessages(int serverIndex, UnaryOperator<Message> filter) {
+        simulation.getServer(serverIndex).setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
+            @Override
+            public void onFrame(long connectionId, byte[] frame) {
+                super.onFrame(connectionId, MessageCodec.encode(filter.apply(MessageCodec.decode(frame))));
+            }
+
+            @Override
+            public long poll() {
+                return delegate.poll();
+            }
+
+            @Override
+            public List<Effect> drainEffects() {
+                return delegate.drainEffects();
+            }
+        });
+    }
+
+    private Message recordLivePack(Message message) {
+        if (message instanceof Message.PackChunk chunk && LivePackCodec.isLivePack(chunk.bytes())) {
+            livePacks.add(chunk.bytes());
+            System.arraycopy(replacementPrefix, 0, chunk.bytes(), FIRST_PREFIX_OFFSET, replacementPrefix.length);
+            replacementPrefix = new byte[0];
+        }
+        return message;
+    }
+
+    private static Message convertToEarlierRelease(Message message) {
+        return switch (message) {
+            case Message.Subscribe m ->
+                new Message.Subscribe(
+                        m.roomId(),
+                        m.streamId(),
+                        m.follow(),
+                        m.joiningUser(),
+                        m.heads(),
+                        m.resumePoint(),
+                        m.creditBytes());
+            default -> message;
+        };
+    }
+
+    private byte[] getPrefixOfOldEvent() {
+        return Arrays.copyOf(
+                simulation.getServer(1).getRoom(roomId).getEvent(1).getId().toBytes(), EventId.PREFIX_BITS / Byte.SIZE);
+    }
+
+    private void healGap(int eventCount) {
+        simulation.getNetwork().isolateServer(simulation.getServer(1));
+        simulation.runFor(60_000);
+        simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, eventCount, 10));
+        simulation.getNetwork().healNetwork();
+        simulation.awaitConvergence(roomId, simulation.getServers());
     }
 
     private void sendVariedEvents() {
