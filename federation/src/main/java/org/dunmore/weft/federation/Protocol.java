@@ -5,6 +5,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.compression.BatchCodec;
 import org.dunmore.weft.federation.compression.IdShortener;
 import org.dunmore.weft.federation.wire.ArchiveMessage;
+import org.dunmore.weft.federation.wire.CiphertextCodec;
 import org.dunmore.weft.federation.wire.LinkMessage;
 import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.MailboxMessage;
@@ -36,6 +37,7 @@ public interface Protocol {
             MailboxMessage.FEATURE,
             BatchCodec.FEATURE,
             IdShortener.FEATURE,
+            CiphertextCodec.FEATURE,
             LinkMessage.FEATURE,
             ReceiptMessage.FEATURE,
             MediaMessage.PathQuery.FEATURE,

@@ -24,6 +24,7 @@ import org.dunmore.weft.federation.link.OutboundWork;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
+import org.dunmore.weft.federation.wire.CiphertextCodec;
 import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
@@ -477,7 +478,7 @@ final class OutboundStream implements Connection.StreamWorker {
         }
         unstartedCount = pendingPack == null ? 0 : PackCodec.readEventCount(pendingPack);
         if (pendingPack != null && usesLivePacks()) {
-            pendingPack = LivePackCodec.shortenPack(pendingPack, room);
+            pendingPack = LivePackCodec.shortenPack(pendingPack, room, connection.hasFeature(CiphertextCodec.FEATURE));
         }
         return pendingPack == null ? cost : cost + encodeForLink(pendingPack, getLimit());
     }
@@ -545,16 +546,18 @@ final class OutboundStream implements Connection.StreamWorker {
         connection.tryStartChunking(this);
         ResumePoint point = resumePoint;
         TextModel textModel = coding == Coding.MODELED ? model.getModel() : null;
+        boolean acceptsBinary = connection.hasFeature(CiphertextCodec.FEATURE);
         AtomicReference<byte[]> result = new AtomicReference<>(pack);
         local.context()
                 .scheduler()
-                .emitEffect(new Effect.Compute(() -> result.set(coding.encodePack(pack, point, textModel)), () -> {
-                    compacting = false;
-                    if (!closed) {
-                        startPack(requireNonNull(result.get()), limit);
-                        scheduleWork();
-                    }
-                }));
+                .emitEffect(new Effect.Compute(
+                        () -> result.set(coding.encodePack(pack, point, textModel, acceptsBinary)), () -> {
+                            compacting = false;
+                            if (!closed) {
+                                startPack(requireNonNull(result.get()), limit);
+                                scheduleWork();
+                            }
+                        }));
         return coding.getCost(pack);
     }
 

@@ -50,15 +50,24 @@ final class PackCompactor {
             return (long) pack.length * costPerKibibyte / 1024;
         }
 
-        /** Returns this form of {@code pack}, or an earlier one of which the peer has the start. Thread-safe. */
-        byte[] encodePack(byte[] pack, @Nullable ResumePoint resumePoint, @Nullable TextModel model) {
+        /**
+         * Returns this form of {@code pack}, or an earlier one of which the peer has the start. With {@code acceptsBinary},
+         * encrypted texts get the binary form instead. Thread-safe.
+         */
+        byte[] encodePack(
+                byte[] pack, @Nullable ResumePoint resumePoint, @Nullable TextModel model, boolean acceptsBinary) {
             if (this == STORED || (resumePoint != null && resumePoint.isPrefixOf(pack))) {
                 return pack;
             }
             byte[] recompressed = PackCodec.recompress(pack);
-            return this == RECOMPRESSED || (resumePoint != null && resumePoint.isPrefixOf(recompressed))
-                    ? recompressed
-                    : DensePacks.compactPack(recompressed, model);
+            if (resumePoint != null && resumePoint.isPrefixOf(recompressed)) {
+                return recompressed;
+            }
+            byte[] binary = acceptsBinary ? DensePacks.encodeBinaryPack(recompressed) : null;
+            if (binary != null) {
+                return binary;
+            }
+            return this == RECOMPRESSED ? recompressed : DensePacks.compactPack(recompressed, model);
         }
     }
 

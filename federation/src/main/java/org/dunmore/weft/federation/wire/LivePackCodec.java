@@ -20,6 +20,7 @@ import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of a small {@link Pack} relative to the events that it cites, which both ends of a stream hold
@@ -41,10 +42,80 @@ public final class LivePackCodec {
     private static final int HAS_SENDER = 32;
     private static final int HAS_CODED_TEXT = 64;
 
-    /** What an entry takes from an event that it cites. */
-    private record CitedEvent(ServerCertificate origin, int sequence, long timestamp, String sender) {}
+    /** Takes the place of the content form. The type is {@code m.room.encrypted}, and the text is under {@link CiphertextCodec}. */
+    private static final int BINARY_TEXT = 3;
+
+    /** The limit on the events of an origin's chain among which an entry names its base. */
+    private static final int MAX_BASE_DISTANCE = 32;
+
+    /** The limit on the rows that the bases of one pack make the receiver read. */
+    private static final int MAX_BASE_READ_COUNT = 256;
+
+    /** The receiver may have evicted an older base, which would cost a resynchronization. */
+    private static final long MAX_BASE_AGE_MILLIS = 86_400_000;
+
+    /** What an entry takes from an event that it cites, or from an earlier event of that event's chain. */
+    private sealed interface CitedEvent {
+        ServerCertificate origin();
+
+        int sequence();
+
+        long timestamp();
+
+        String sender();
+
+        /** Returns the body if it can be a base, which is an encrypted content that this server holds whole. */
+        @Nullable
+        PackedBody findBaseBody();
+    }
+
+    private record LoggedEvent(ServerCertificate origin, StoredEvent row) implements CitedEvent {
+        @Override
+        public int sequence() {
+            return row.getSequence();
+        }
+
+        @Override
+        public long timestamp() {
+            return row.getTimestamp();
+        }
+
+        @Override
+        public String sender() {
+            return row.getSender();
+        }
+
+        @Override
+        public @Nullable PackedBody findBaseBody() {
+            return row.isEvicted() || !row.getType().equals(EventTypes.ENCRYPTED)
+                    ? null
+                    : filterEncrypted(row.getLocalPackedBody());
+        }
+    }
+
+    private record PackedEvent(
+            ServerCertificate origin, int sequence, long timestamp, PackedBody body, CitedEvent previous)
+            implements CitedEvent {
+        PackedEvent(CitedEvent previous, long timestamp, PackedBody body) {
+            this(previous.origin(), previous.sequence() + 1, timestamp, body, previous);
+        }
+
+        @Override
+        public String sender() {
+            return body.sender().userId();
+        }
+
+        @Override
+        public @Nullable PackedBody findBaseBody() {
+            return filterEncrypted(body);
+        }
+    }
+
+    /** An earlier content of an entry's sender, {@code distance} events before the entry in their origin's chain. */
+    private record Base(int distance, PackedBody body) {}
 
     private final Room room;
+    private int baseReadCount;
 
     /** Indexed by reference. */
     private final List<CitedEvent> citedEvents = new ArrayList<>();
@@ -57,8 +128,12 @@ public final class LivePackCodec {
         return bytes.length > 1 && bytes[0] > 0 && bytes[1] == MARKER;
     }
 
-    /** Returns the live encoding of a valid columnar pack of {@code room}, or {@code bytes} if it has no shorter one. */
-    public static byte[] shortenPack(byte[] bytes, Room room) {
+    /**
+     * Returns the live encoding of a valid columnar pack of {@code room}, or {@code bytes} if it has no shorter one.
+     *
+     * @param acceptsBinary whether the receiver has {@link CiphertextCodec#FEATURE}
+     */
+    public static byte[] shortenPack(byte[] bytes, Room room, boolean acceptsBinary) {
         if (bytes.length > PackChunk.MAX_BYTES || PackCodec.readEventCount(bytes) >= MAX_EVENTS) {
             return bytes;
         }
@@ -78,7 +153,7 @@ public final class LivePackCodec {
             }
             output.writeByte((int) (id.getPrefix() >>> Integer.SIZE)).writeInt((int) id.getPrefix());
         }
-        pack.entries().forEach(entry -> codec.encodeEntry(entry, output));
+        pack.entries().forEach(entry -> codec.encodeEntry(entry, acceptsBinary, output));
         return output.size() < bytes.length ? output.toByteArray() : bytes;
     }
 
@@ -95,8 +170,13 @@ public final class LivePackCodec {
                 reader -> codec.addExternalEvent(
                         (long) reader.readByte() << Integer.SIZE | Integer.toUnsignedLong(reader.readInt())));
         List<Pack.Entry> entries = new ArrayList<>();
+        int weight = 0;
         while (entries.size() < bytes[0]) {
             entries.add(codec.decodeEntry(input));
+            weight += entries.getLast().getWeight();
+            if (weight > Pack.MAX_WEIGHT) {
+                throw new MalformedDataException("pack weight exceeds " + Pack.MAX_WEIGHT);
+            }
         }
         input.requireEnd();
         return new Pack(externalIds, entries, List.of());
@@ -115,32 +195,36 @@ public final class LivePackCodec {
             throw new MalformedDataException("no event has the ID prefix " + Long.toHexString(idPrefix));
         }
         StoredEvent event = room.getEvent(position);
-        citedEvents.add(new CitedEvent(
-                room.getOrigin(event).getCertificate(), event.getSequence(), event.getTimestamp(), event.getSender()));
+        citedEvents.add(new LoggedEvent(room.getOrigin(event).getCertificate(), event));
         return event.getId();
     }
 
-    private void encodeEntry(Pack.Entry entry, ByteWriter output) {
+    private void encodeEntry(Pack.Entry entry, boolean acceptsBinary, ByteWriter output) {
         PackedBody body = entry.packedBody();
         int[] references = entry.references();
         CitedEvent previous = citedEvents.get(references[0]);
         String sender = body.sender().userId();
         String stateKey = body.stateKey();
         byte[] signature = entry.signature();
-        byte[] codedText = NibbleCodec.encode(body.buffer(), body.textOffset(), body.textLength());
-        int flags = body.form().getNumber()
-                | (body.hasDefaultType() ? 0 : HAS_TYPE)
+        boolean isBinary = acceptsBinary && filterEncrypted(body) != null;
+        Base base = isBinary ? findBase(previous, sender, entry.timestamp()) : null;
+        byte[] codedText = isBinary ? null : NibbleCodec.encode(body.buffer(), body.textOffset(), body.textLength());
+        int flags = (isBinary ? BINARY_TEXT : body.form().getNumber())
+                | (isBinary || body.hasDefaultType() ? 0 : HAS_TYPE)
                 | (stateKey == null ? 0 : HAS_STATE_KEY)
                 | (signature == null ? 0 : HAS_SIGNATURE)
-                | (sender.equals(previous.sender) ? 0 : HAS_SENDER)
-                | (codedText.length < body.textLength() ? HAS_CODED_TEXT : 0);
+                | (base != null || sender.equals(previous.sender()) ? 0 : HAS_SENDER)
+                | (codedText != null && codedText.length < body.textLength() ? HAS_CODED_TEXT : 0);
         output.writeByte(flags).writeVarint(references[0]).writeVarint(references.length - 1);
         Arrays.sort(references, 1, references.length);
         for (int index = references.length - 1; index > 0; index--) {
             int bound = index == references.length - 1 ? citedEvents.size() : references[index + 1];
             output.writeVarint(bound - references[index] - 1);
         }
-        output.writeSignedVarint(entry.timestamp() - citedEvents.getLast().timestamp);
+        output.writeSignedVarint(entry.timestamp() - citedEvents.getLast().timestamp());
+        if (isBinary) {
+            output.writeVarint(base == null ? 0 : base.distance);
+        }
         if ((flags & HAS_SENDER) != 0) {
             output.writeString(sender.substring(1, sender.indexOf(':')));
         }
@@ -153,13 +237,14 @@ public final class LivePackCodec {
         if (signature != null) {
             output.writeBytes(signature);
         }
-        output.writeVarint(body.textLength());
-        if ((flags & HAS_CODED_TEXT) != 0) {
-            output.writeBytes(codedText);
+        if (codedText == null) {
+            createCodec(base).encodeText(body.buffer(), body.textOffset(), body.textLength(), output);
+        } else if ((flags & HAS_CODED_TEXT) != 0) {
+            output.writeVarint(body.textLength()).writeBytes(codedText);
         } else {
-            body.writeText(output);
+            body.writeText(output.writeVarint(body.textLength()));
         }
-        citedEvents.add(new CitedEvent(previous.origin, entry.sequence(), entry.timestamp(), sender));
+        citedEvents.add(new PackedEvent(previous, entry.timestamp(), body));
     }
 
     private Pack.Entry decodeEntry(ByteReader input) {
@@ -169,29 +254,95 @@ public final class LivePackCodec {
         int[] references = new int[1 + input.readVarint(Event.MAX_PARENTS, "parent count")];
         references[0] = previousReference;
         input.readDescendingIntegers(citedEvents.size(), references, 1, "parent distance");
-        long timestamp = citedEvents.getLast().timestamp + input.readSignedVarlong();
-        String serverName = previous.origin.name();
+        long timestamp = citedEvents.getLast().timestamp() + input.readSignedVarlong();
+        boolean isBinary = (flags & FORM_MASK) == BINARY_TEXT;
+        Base base = isBinary ? loadBase(previous, input.readVarint(MAX_BASE_DISTANCE, "base distance")) : null;
+        String serverName = previous.origin().name();
+        String defaultSender =
+                base == null ? previous.sender() : base.body.sender().userId();
         String sender = (flags & HAS_SENDER) == 0
-                ? previous.sender
+                ? defaultSender
                 : "@" + input.readString(Identifiers.MAX_BYTES - 2 - serverName.length(), "localpart length") + ":"
                         + serverName;
-        String type =
-                (flags & HAS_TYPE) != 0 ? input.readString(Identifiers.MAX_BYTES, "type length") : EventTypes.MESSAGE;
+        String defaultType = isBinary ? EventTypes.ENCRYPTED : EventTypes.MESSAGE;
+        String type = (flags & HAS_TYPE) != 0 ? input.readString(Identifiers.MAX_BYTES, "type length") : defaultType;
         String stateKey =
                 (flags & HAS_STATE_KEY) != 0 ? input.readString(Identifiers.MAX_BYTES, "state key length") : null;
         byte[] signature = (flags & HAS_SIGNATURE) != 0 ? input.readBytes(Ed25519.SIGNATURE_BYTES) : null;
-        int length = input.readVarint(EventBody.MAX_CONTENT_BYTES, "content length");
-        byte[] text = (flags & HAS_CODED_TEXT) != 0 ? NibbleCodec.decode(input, length) : input.readBytes(length);
-        PackedBody body = new PackedBody(
-                new Sender(sender), type, stateKey, ContentForm.fromNumber(flags & FORM_MASK), text, 0, length, null);
-        citedEvents.add(new CitedEvent(previous.origin, previous.sequence + 1, timestamp, sender));
+        byte[] text = isBinary ? readBinaryText(input, base) : readText(input, flags);
+        ContentForm form = isBinary ? ContentForm.VERBATIM : ContentForm.fromNumber(flags & FORM_MASK);
+        PackedBody body = new PackedBody(new Sender(sender), type, stateKey, form, text, 0, text.length, null);
+        citedEvents.add(new PackedEvent(previous, timestamp, body));
         return new Pack.Entry(
                 Event.CURRENT_FORMAT,
-                previous.origin.key(),
-                previous.sequence + 1,
+                previous.origin().key(),
+                previous.sequence() + 1,
                 references,
                 timestamp,
                 body,
                 signature);
+    }
+
+    private static byte[] readText(ByteReader input, int flags) {
+        int length = input.readVarint(EventBody.MAX_CONTENT_BYTES, "content length");
+        return (flags & HAS_CODED_TEXT) != 0 ? NibbleCodec.decode(input, length) : input.readBytes(length);
+    }
+
+    private static byte[] readBinaryText(ByteReader input, @Nullable Base base) {
+        ByteWriter text = new ByteWriter();
+        createCodec(base).decodeText(input, text);
+        return text.toByteArray();
+    }
+
+    private static CiphertextCodec createCodec(@Nullable Base base) {
+        return base == null
+                ? CiphertextCodec.WITHOUT_BASE
+                : new CiphertextCodec(base.body.buffer(), base.body.textOffset(), base.body.textLength());
+    }
+
+    private static @Nullable PackedBody filterEncrypted(PackedBody body) {
+        return body.type().equals(EventTypes.ENCRYPTED) && body.form() == ContentForm.VERBATIM && body.erasure() == null
+                ? body
+                : null;
+    }
+
+    /** Returns the last encrypted content of {@code sender} in the chain that ends at {@code previous}, within the limits. */
+    private @Nullable Base findBase(CitedEvent previous, String sender, long timestamp) {
+        CitedEvent event = previous;
+        for (int distance = 1; event != null && timestamp - event.timestamp() < MAX_BASE_AGE_MILLIS; distance++) {
+            PackedBody body = event.sender().equals(sender) ? event.findBaseBody() : null;
+            if (body != null) {
+                return new Base(distance, body);
+            }
+            event = distance < MAX_BASE_DISTANCE ? findPrevious(event) : null;
+        }
+        return null;
+    }
+
+    /** Returns null for the {@code distance} 0. */
+    private @Nullable Base loadBase(CitedEvent previous, int distance) {
+        if (distance == 0) {
+            return null;
+        }
+        CitedEvent event = previous;
+        for (int count = 1; count < distance && event != null; count++) {
+            event = findPrevious(event);
+        }
+        PackedBody body = event == null ? null : event.findBaseBody();
+        if (body == null) {
+            throw new MalformedDataException("no encrypted content is stored at the base distance " + distance);
+        }
+        return new Base(distance, body);
+    }
+
+    /** Returns null at the start of the chain, and after {@link #MAX_BASE_READ_COUNT} rows. */
+    private @Nullable CitedEvent findPrevious(CitedEvent event) {
+        return switch (event) {
+            case PackedEvent packed -> packed.previous;
+            case LoggedEvent(ServerCertificate origin, StoredEvent row) ->
+                row.getSequence() > 1 && baseReadCount++ < MAX_BASE_READ_COUNT
+                        ? new LoggedEvent(origin, room.getEvent(row.getParentPositions()[0]))
+                        : null;
+        };
     }
 }

@@ -39,10 +39,7 @@ public final class PackCodec {
     public static final int MAX_BYTES = Pack.MAX_WEIGHT + MAX_ERASURE_BYTES + 1024;
 
     static final Compression COMPRESSION = new Compression(3, 192);
-    private static final Compression RECOMPRESSION = new Compression(7, 192);
-
-    /** The text that bzip2 decodes and zstd encodes again in about a microsecond. */
-    private static final int EXPANDED_BYTES_PER_COST = 8;
+    static final Compression RECOMPRESSION = new Compression(7, 192);
 
     // Bits of an entry's flags. The content form is in the two lowest bits.
     private static final int FORM_MASK = 3;
@@ -72,8 +69,7 @@ public final class PackCodec {
 
     /** Throws {@link MalformedDataException} unless {@code bytes} is an ordinary or dense pack within the limits. */
     public static Pack decode(byte[] bytes) {
-        boolean dense = DensePacks.isDense(bytes);
-        return new Decoder(dense ? DensePacks.expandPack(bytes) : bytes, dense).decodePack();
+        return new Decoder(bytes).decodePack();
     }
 
     /**
@@ -269,7 +265,9 @@ public final class PackCodec {
         private final List<byte[]> proofCertificates = new ArrayList<>();
         private long lastTimestamp;
 
-        Decoder(byte[] bytes, boolean expanded) {
+        Decoder(byte[] receivedBytes) {
+            boolean isDense = DensePacks.isDense(receivedBytes);
+            byte[] bytes = isDense ? DensePacks.expandPack(receivedBytes) : receivedBytes;
             ByteReader input = new ByteReader(bytes);
             eventCount = readEventCount(input);
             if (eventCount == 0) {
@@ -285,7 +283,7 @@ public final class PackCodec {
             input.requireEnd();
             int textBytes = columns[CONTENTS].getRemaining();
             textBlock = new Pack.TextBlock(
-                    bytes, blockOffset, textBytes, expanded ? textBytes / EXPANDED_BYTES_PER_COST : 0);
+                    bytes, blockOffset, textBytes, isDense ? DensePacks.getExpansionCost(receivedBytes, textBytes) : 0);
         }
 
         Pack decodePack() {

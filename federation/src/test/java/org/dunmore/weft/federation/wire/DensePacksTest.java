@@ -1,8 +1,10 @@
 package org.dunmore.weft.federation.wire;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.dunmore.weft.federation.wire.CiphertextCodecTest.drawBase64;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.io.ByteArrayOutputStream;
@@ -12,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.dunmore.weft.core.codec.Bzip2;
@@ -25,6 +28,22 @@ import org.junit.jupiter.api.Test;
 class DensePacksTest {
     private static final List<String> WORDS = List.of("water", "fuel", "truck", "north", "camp", "arrives", "today");
     private static final byte[] DENSE_PACK = DensePacks.compactPack(encodePack(400, ""));
+
+    private static final byte[] BINARY_PACK = requireNonNull(DensePacks.encodeBinaryPack(encodeEncryptedPack()));
+
+    @Test
+    void binaryPackIsShorterAndIsStoredAsTheOrdinaryOne() {
+        byte[] ordinary = encodeEncryptedPack();
+        assertThat(BINARY_PACK.length).isLessThan(PackCodec.recompress(ordinary).length);
+        assertThat(PackCodec.readEventCount(BINARY_PACK)).isEqualTo(40);
+        assertThat(DensePacks.isModeled(BINARY_PACK)).isFalse();
+        assertThat(PackCodec.decode(BINARY_PACK).textBlock().packBytes()).isEqualTo(ordinary);
+    }
+
+    @Test
+    void proseHasNoBinaryForm() {
+        assertThat(DensePacks.encodeBinaryPack(encodePack(400, ""))).isNull();
+    }
 
     @Test
     void densePackIsShorterAndIsStoredAsTheOrdinaryOne() {
@@ -61,13 +80,14 @@ class DensePacksTest {
         Random random = new Random(1);
         for (int index = 0; index < 2000; index++) {
             checkPack(WireSamples.mutateBytes(DENSE_PACK, random));
+            checkPack(WireSamples.mutateBytes(BINARY_PACK, random));
         }
     }
 
     /** Each three bytes of {@code patch} are an offset and a value, because random input never passes the header. */
     @FuzzTest(maxDuration = "1m")
     void patchedPacksAreRefusedOrExpandToValidPacks(byte[] patch) {
-        byte[] pack = DENSE_PACK.clone();
+        byte[] pack = (patch.length % 2 == 0 ? DENSE_PACK : BINARY_PACK).clone();
         for (int index = 0; index + 2 < patch.length; index += 3) {
             pack[Math.floorMod(patch[index] * 256 + patch[index + 1], pack.length)] = patch[index + 2];
         }
@@ -96,11 +116,23 @@ class DensePacksTest {
 
     private static byte[] encodePack(int eventCount, String suffix) {
         Random random = new Random(1);
-        List<Pack.Entry> entries = Stream.generate(() -> random.ints(random.nextInt(16), 0, WORDS.size())
+        return encodeTexts(Stream.generate(() -> random.ints(random.nextInt(16), 0, WORDS.size())
                         .mapToObj(WORDS::get)
                         .collect(Collectors.joining(" ", "", suffix)))
-                .limit(eventCount)
-                .map(text -> new EventBody("@u:a", EventTypes.MESSAGE, null, text.getBytes(ISO_8859_1)))
+                .limit(eventCount));
+    }
+
+    /** Five sessions take turns. */
+    private static byte[] encodeEncryptedPack() {
+        Random random = new Random(1);
+        return encodeTexts(IntStream.range(0, 40)
+                .mapToObj(index -> "{\"ciphertext\":\"%s\",\"session_id\":\"%s\"}"
+                        .formatted(drawBase64(random, 200 + index), drawBase64(new Random(index % 5), 32))));
+    }
+
+    private static byte[] encodeTexts(Stream<String> texts) {
+        List<Pack.Entry> entries = texts.map(
+                        text -> new EventBody("@u:a", EventTypes.MESSAGE, null, text.getBytes(ISO_8859_1)))
                 .map(body -> new Pack.Entry(new ServerKey(new byte[32]), 1, new int[0], 0, body, null))
                 .toList();
         return PackCodec.encode(new Pack(List.of(), entries, List.of()));

@@ -1,30 +1,46 @@
 package org.dunmore.weft.lab.simulator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.federation.wire.CiphertextCodec;
 import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.PackCodec;
+import org.dunmore.weft.lab.load.MegolmContent;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LivePackTest {
     private static final int FIRST_PREFIX_OFFSET = 3;
 
+    /** Of a body of 80 bytes. */
+    private static final int CIPHERTEXT_BYTES = 286;
+
     private final Simulation simulation = new Simulation(1, 2);
     private final List<byte[]> livePacks = new ArrayList<>();
+    private final List<String> ciphertextSamples = new ArrayList<>();
+    private final Random contentRandom = new Random(1);
     private final RoomId roomId;
     private int subscribeCount;
 
@@ -100,8 +116,47 @@ class LivePackTest {
     }
 
     @Test
+    void encryptedMessageTakesItsKeysFromItsSendersLastOne() {
+        SimulatedUser otherUser = simulation.getServer(0).getUser("other");
+        simulation.awaitResult(otherUser.joinRoom(roomId));
+        sendEncrypted(simulation.getUser(0), 1);
+        sendEncrypted(otherUser, 1);
+        sendEncrypted(simulation.getUser(0), 1);
+        assertThat(livePacks.getLast()).hasSizeLessThanOrEqualTo(CIPHERTEXT_BYTES + Ed25519.SIGNATURE_BYTES + 32);
+        assertThat(subscribeCount).isZero();
+    }
+
+    @Test
+    void baseThatOnlyTheReceiverHasErasedCausesResynchronizationAndNoSuspension() {
+        sendEncrypted(simulation.getUser(0), 1);
+        Room room = simulation.getServer(1).getRoom(roomId);
+        room.eraseContent(room.getLength() - 1, null);
+        sendEncrypted(simulation.getUser(0), 1);
+        assertThat(subscribeCount).isOne();
+        assertThat(simulation.getServer(1).getNode().getSuspensions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "false, 20", "false, 2000", "true, 1", "true, 20", "true, 2000"})
+    void encryptedEventsAreBinaryUnlessTheReceiverIsOfAnEarlierRelease(boolean isEarlierRelease, int eventCount) {
+        imitatesEarlierRelease = isEarlierRelease;
+        // The new connection has a new Hello.
+        healGap(1);
+        List<Boolean> binaryFlags = new ArrayList<>();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.PackChunk chunk && chunk.offset() == 0) {
+                binaryFlags.add(hasBinaryCiphertext(chunk.bytes()));
+            }
+        });
+        sendEncrypted(simulation.getUser(0), eventCount);
+        assertThat(binaryFlags).isNotEmpty().containsOnly(!isEarlierRelease);
+    }
+
+    @Test
     void mutatedPackIsRefusedOrIsAValidColumnarPack() {
         sendVariedEvents();
+        sendEncrypted(simulation.getUser(0), 1);
+        sendEncrypted(simulation.getUser(0), 3);
         Room room = simulation.getServer(1).getRoom(roomId);
         Random random = new Random(1);
         int refusedCount = 0;
@@ -163,6 +218,14 @@ class LivePackTest {
                         m.heads(),
                         m.resumePoint(),
                         m.creditBytes());
+            case Message.Hello hello ->
+                new Message.Hello(
+                        hello.features().stream()
+                                .filter(name -> !name.equals(CiphertextCodec.FEATURE))
+                                .toList(),
+                        hello.siteName(),
+                        hello.run(),
+                        hello.release());
             default -> message;
         };
     }
@@ -178,6 +241,29 @@ class LivePackTest {
         simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, eventCount, 10));
         simulation.getNetwork().healNetwork();
         simulation.awaitConvergence(roomId, simulation.getServers());
+    }
+
+    private void sendEncrypted(SimulatedUser user, int eventCount) {
+        List<EventBody> bodies = Stream.generate(() -> MegolmContent.createContent(
+                        List.of("x".repeat(80)), 0, user.toString().length(), 0, contentRandom))
+                .limit(eventCount)
+                .map(content -> user.createBody(EventTypes.ENCRYPTED, null, content.toString()))
+                .toList();
+        bodies.forEach(body -> recordCiphertext(new String(body.content(), UTF_8)));
+        simulation.awaitResult(user.sendEvents(roomId, bodies));
+        simulation.awaitConvergence(roomId, simulation.getServers());
+    }
+
+    /** Records 12 bytes of a ciphertext for each offset at which the encoder's first group can start. */
+    private void recordCiphertext(String content) {
+        for (int offset = 100; offset < 104; offset++) {
+            ciphertextSamples.add(
+                    new String(Base64.getDecoder().decode(content.substring(offset, offset + 16)), ISO_8859_1));
+        }
+    }
+
+    private boolean hasBinaryCiphertext(byte[] chunk) {
+        return ciphertextSamples.stream().anyMatch(new String(chunk, ISO_8859_1)::contains);
     }
 
     private void sendVariedEvents() {
