@@ -202,7 +202,12 @@ public final class EventTable {
         long scheduledMicros = 0;
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
-            scheduledMicros = name.equals(SCHEDULED_FIELD) ? parser.getValueAsLong(0) : scheduledMicros;
+            switch (name) {
+                case SCHEDULED_FIELD -> scheduledMicros = parser.getValueAsLong(0);
+                case MegolmContent.CIPHERTEXT_FIELD ->
+                    scheduledMicros = MegolmContent.readScheduledMicros(parser.getString());
+                default -> {}
+            }
             parser.skipChildren();
         }
         return scheduledMicros;

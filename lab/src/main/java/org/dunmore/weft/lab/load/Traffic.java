@@ -12,6 +12,9 @@ public record Traffic(
     public enum Text {
         ENGLISH,
         MULTILINGUAL,
-        RANDOM
+        RANDOM,
+
+        /** English bodies, which are sent as {@link MegolmContent}. */
+        MEGOLM
     }
 }

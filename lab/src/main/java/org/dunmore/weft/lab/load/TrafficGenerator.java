@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.lab.matrix.MatrixClient;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -172,13 +173,10 @@ public final class TrafficGenerator {
             if (!accounts.isLocal(server)) {
                 return;
             }
-            ObjectNode content = MatrixClient.createTextContent(text.generateBody(bodyRandom));
-            if (source == EventSender.Source.LOAD) {
-                content.put(EventTable.SCHEDULED_FIELD, scheduledMicros);
-            }
-            IntFunction<CompletableFuture<EventSender.Outcome>> sendAs =
-                    member -> sender.sendEvent(new EventSender.Request(
-                            source, room.room.index(), member, "m.room.message", null, content, scheduledMicros));
+            ObjectNode content = createContent(room.room, user, scheduledMicros, bodyRandom);
+            String type = traffic.text() == Traffic.Text.MEGOLM ? EventTypes.ENCRYPTED : EventTypes.MESSAGE;
+            IntFunction<CompletableFuture<EventSender.Outcome>> sendAs = member -> sender.sendEvent(
+                    new EventSender.Request(source, room.room.index(), member, type, null, content, scheduledMicros));
             permits.acquireUninterruptibly();
             // The observer sends the message of a removed user, so that moderation does not lower the rate.
             trackSend(sendAs.apply(user)
@@ -192,6 +190,18 @@ public final class TrafficGenerator {
                                             + "; the error is in the run record's sends");
                         }
                     }));
+        }
+
+        /** Only a load message carries {@code scheduledMicros}, from which its delivery latency is measured. */
+        ObjectNode createContent(Population.Room room, int user, long scheduledMicros, RandomGenerator bodyRandom) {
+            String body = text.generateBody(bodyRandom);
+            boolean isLoad = source == EventSender.Source.LOAD;
+            if (traffic.text() == Traffic.Text.MEGOLM) {
+                return MegolmContent.createContent(
+                        List.of(body), room.index(), user, isLoad ? scheduledMicros : 0, bodyRandom);
+            }
+            ObjectNode content = MatrixClient.createTextContent(body);
+            return isLoad ? content.put(EventTable.SCHEDULED_FIELD, scheduledMicros) : content;
         }
 
         /** A 403 after a retry, as when the server closed an idle connection, leaves a send unconfirmed. */

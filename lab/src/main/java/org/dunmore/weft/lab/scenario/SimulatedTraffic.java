@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
@@ -19,6 +18,7 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.lab.hostile.Behavior;
 import org.dunmore.weft.lab.load.GapMeter;
 import org.dunmore.weft.lab.load.LatencyRecorder;
+import org.dunmore.weft.lab.load.MegolmContent;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.TextGenerator;
 import org.dunmore.weft.lab.load.Topology;
@@ -28,6 +28,7 @@ import org.dunmore.weft.lab.matrix.MatrixClient;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.SimulatedUser;
 import org.dunmore.weft.lab.simulator.Simulation;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A scenario's rooms and messages in the simulator. Each server has one user, and no state changes follow set-up. */
 final class SimulatedTraffic {
@@ -49,6 +50,7 @@ final class SimulatedTraffic {
     private static final int RUNS_PER_ROOM = 20;
 
     private final double roomZipf;
+    private final boolean isEncrypted;
     final GapMeter gapMeter;
     final LatencyRecorder latencies;
 
@@ -74,6 +76,7 @@ final class SimulatedTraffic {
         text = new TextGenerator(traffic);
         List<Population.Room> rooms = population.rooms();
         roomZipf = traffic.roomZipf();
+        isEncrypted = traffic.text() == Traffic.Text.MEGOLM;
         roomSampler =
                 new WeightedSampler(rooms.size(), index -> rooms.get(index).weight());
         senderSamplers = rooms.stream()
@@ -267,19 +270,39 @@ final class SimulatedTraffic {
     }
 
     private CompletableFuture<EventId> sendMessages(Population.Room room, int server, int count, int bodiesPerEvent) {
-        SimulatedUser user = simulation.getUser(server);
-        List<EventBody> bodies = new ArrayList<>();
-        while (bodies.size() < count) {
-            // An omitted event's other fields take half as many bytes as a body, and further bodies stand for them.
-            String body = Stream.generate(() -> text.generateBody(simulation.getRandom()))
-                    .limit(bodiesPerEvent + (bodiesPerEvent - 1L) / 2)
-                    .collect(Collectors.joining(" "));
-            gapMeter.recordEvent(room.index(), server, body);
-            bodies.add(user.createBody(
-                    EventTypes.MESSAGE,
-                    null,
-                    MatrixClient.createTextContent(body).toString()));
-        }
-        return user.sendEvents(getRoomId(room), bodies);
+        List<EventBody> bodies = Stream.generate(() -> isEncrypted
+                        ? createEncryptedBody(room, server, bodiesPerEvent)
+                        : createPlainBody(room, server, bodiesPerEvent))
+                .limit(count)
+                .toList();
+        return simulation.getUser(server).sendEvents(getRoomId(room), bodies);
+    }
+
+    private EventBody createPlainBody(Population.Room room, int server, int bodyCount) {
+        // An omitted event's other fields take half as many bytes as a body, and further bodies stand for them.
+        String body = String.join(" ", generateBodies(bodyCount + (bodyCount - 1) / 2));
+        gapMeter.recordEvent(room.index(), server, body);
+        return simulation
+                .getUser(server)
+                .createBody(
+                        EventTypes.MESSAGE,
+                        null,
+                        MatrixClient.createTextContent(body).toString());
+    }
+
+    private EventBody createEncryptedBody(Population.Room room, int server, int bodyCount) {
+        ObjectNode content =
+                MegolmContent.createContent(generateBodies(bodyCount), room.index(), server, 0, simulation.getRandom());
+        gapMeter.recordEvent(
+                room.index(),
+                server,
+                content.required(MegolmContent.CIPHERTEXT_FIELD).asString());
+        return simulation.getUser(server).createBody(EventTypes.ENCRYPTED, null, content.toString());
+    }
+
+    private List<String> generateBodies(int count) {
+        return Stream.generate(() -> text.generateBody(simulation.getRandom()))
+                .limit(count)
+                .toList();
     }
 }
