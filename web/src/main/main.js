@@ -8,6 +8,7 @@ import { hasOpenDialog } from "./view/dialog.js";
 import { ignoreDoubleTaps } from "./view/double-tap.js";
 import { LoginForm } from "./view/login.js";
 import { h, render } from "./view/preact.js";
+import { updateUrgentAlerts } from "./view/urgent.js";
 
 /** The page may have come from the browser's cache. If the server has another version, a reload replaces that entry. */
 async function updateCachedPage() {
@@ -20,6 +21,7 @@ addChangeListener(() => {
   Object.assign(document.documentElement, { lang: language.code, dir: language.direction });
   render(h(session ? Application : LoginForm, null), document.body);
   updateAlerts();
+  updateUrgentAlerts();
   if (session) store.startRequests(hasOpenDialog());
   else if (store.recording) store.discardRecording();
 });

@@ -29,6 +29,8 @@ export const ENCRYPTED_CHAT_PROPERTY = "org.dunmore.weft.encrypted";
 export const KEYLESS_USERS_PROPERTY = "org.dunmore.weft.keyless_users";
 /** The property of an encrypted message's plaintext that lists, by user ID, the other members' devices that got its key. */
 export const KEY_DEVICES_PROPERTY = "org.dunmore.weft.key_devices";
+/** The property of the cleartext content that marks an urgent message. */
+export const URGENT_PROPERTY = "org.dunmore.weft.urgent";
 /** The types that count as unread. */
 export const MESSAGE_TYPES = ["m.room.message", ENCRYPTED_TYPE];
 /** The types that other clients show as part of the conversation. Each has a row, at least with a placeholder. */

@@ -11,6 +11,7 @@ import {
   MESSAGE_TYPES,
   REACTION_TYPE,
   TRANSACTION_ID_PROPERTY,
+  URGENT_PROPERTY,
 } from "./events.js";
 import { NO_RECIPIENT_CODE } from "./key-exchange.js";
 import { Room } from "./room.js";
@@ -41,6 +42,7 @@ export const REDACTED_ORIGINAL_CODE = "ORG.DUNMORE.WEFT_REDACTED_ORIGINAL";
  * @property {MatrixEvent["content"]} [attachment] the whole content of a message with a file or a location
  * @property {DraftRelation | null} [relation]
  * @property {string} [reactionTargetId] set for a reaction, whose key is `text`
+ * @property {boolean} [isUrgent]
  * @property {Attempt} [firstAttempt]
  * @property {{status: number, body: Record<string, any>}} [failure] the response to the last attempt
  * @property {boolean} [isRefused] whether the server refused it permanently
@@ -74,7 +76,7 @@ export class Outbox {
   /**
    * @param {string} roomId
    * @param {string} text
-   * @param {Pick<OutgoingMessage, "attachment" | "relation" | "reactionTargetId">} details
+   * @param {Pick<OutgoingMessage, "attachment" | "relation" | "reactionTargetId" | "isUrgent">} details
    */
   addMessage(roomId, text, details, transactionId = createTransactionId()) {
     // One key for each message, so that two tabs cannot overwrite each other's messages.
@@ -194,7 +196,11 @@ export class Outbox {
     const original = relation?.edit && (await fetchOptional(encodePath`/rooms/${room.id}/event/${relation.eventId}`));
     if (original && isRedacted(original)) throw new ApiError(400, { errcode: REDACTED_ORIGINAL_CODE });
     // A queued message can reach the server after others that the user has not seen.
-    const metadata = { [TRANSACTION_ID_PROPERTY]: transactionId, "org.dunmore.weft.keeps_unread": true };
+    const metadata = {
+      [TRANSACTION_ID_PROPERTY]: transactionId,
+      "org.dunmore.weft.keeps_unread": true,
+      ...(message.isUrgent && { [URGENT_PROPERTY]: true }),
+    };
     let type = reactionTargetId ? REACTION_TYPE : "m.room.message";
     /** @type {MatrixEvent["content"]} */
     let content = { ...createContent(message), ...metadata };
@@ -281,7 +287,9 @@ export class Outbox {
 }
 
 /** @param {OutgoingMessage} message */
-function createContent({ text, attachment, relation, reactionTargetId }) {
+function createContent({ text, attachment, relation, reactionTargetId, isUrgent }) {
   if (reactionTargetId) return { "m.relates_to": { rel_type: "m.annotation", event_id: reactionTargetId, key: text } };
-  return attachment ?? createTextContent(text, relation);
+  const content = attachment ?? createTextContent(text, relation);
+  // The mention makes other clients and push gateways alert too.
+  return isUrgent ? { ...content, "m.mentions": { ...content["m.mentions"], room: true } } : content;
 }

@@ -2,7 +2,7 @@
 import { notifyChange } from "./changes.js";
 
 /** @typedef {{user_id: string, device_id: string, access_token: string, createsKeys?: boolean}} Session */
-/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "cache" | "cachedEvents" | "encrypted" | "device" | "inbox" | "revision" | "boot"} Category */
+/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "acknowledged" | "cache" | "cachedEvents" | "encrypted" | "device" | "inbox" | "revision" | "boot"} Category */
 
 const SESSION_KEY = "weft.session";
 /**

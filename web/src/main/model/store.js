@@ -20,6 +20,7 @@ import { session } from "./storage.js";
 import { SyncLoop } from "./sync.js";
 import { Upgrades } from "./upgrades.js";
 import { Uploads } from "./upload-queue.js";
+import { UrgentMessages } from "./urgent.js";
 
 /** Delayed requests start, and durations on the screen advance, at this interval. */
 const TICK_INTERVAL_MILLIS = 500;
@@ -32,6 +33,7 @@ class Store {
   decryption = new Decryption(() => this.#needsKeys());
   outbox = new Outbox(this.rooms, this.keyExchange);
   uploads = new Uploads(this.rooms, this.outbox);
+  urgent = new UrgentMessages(this.outbox);
   joins = new Joins(this.rooms);
   directChats = new DirectChats(this.rooms, this.joins);
   badges = new RoomBadges();
@@ -154,6 +156,7 @@ class Store {
     if (this.#needsKeys()) this.keyExchange.startRequests();
     this.decryption.startRequests();
     this.outbox.startRequests((message) => this.uploads.isDelaying(message));
+    if (this.hasSynced) this.urgent.startRequests();
     this.search?.startRequest();
     for (const room of this.rooms.values()) room.unread.sendPendingReceipt();
     const room = this.getOpenRoom();
@@ -244,6 +247,7 @@ class Store {
   #handleRollback() {
     for (const room of this.rooms.values()) room.isFromCache = true;
     this.hasSynced = false;
+    this.urgent.markStale();
   }
 
   /** @param {Record<string, any>} response */
@@ -288,6 +292,7 @@ class Store {
       room.isJoinCanceled = knownRoom.isJoinCanceled;
     }
     room.applySync(section, update);
+    this.urgent.applySync(roomId, update);
     for (const { redacts } of update.timeline?.events ?? []) this.fileRequests.removeRequest(redacts);
     this.outbox.removeRedactedMessages(update.timeline?.events ?? []);
     this.search?.applyTimeline(roomId, update.timeline?.events ?? []);

@@ -256,6 +256,27 @@ export const ARABIC = {
     "أنت آخر مشرف، ولا تسمح رتبتك بتعيين مشرف آخر. من دونك لن يستطيع أحد إزالة الرسائل أو الأشخاص.",
   lastModerator: "أنت آخر مشرف. من دونك لن يستطيع أحد إزالة الرسائل أو الأشخاص. عيّن مشرفًا آخر أولًا.",
 
+  // Urgent messages
+  urgent: "عاجل",
+  sendUrgent: "إرسال كرسالة عاجلة",
+  confirmUrgent: "هل تريد إرسالها كرسالة عاجلة؟ ستنبّه كل أعضاء {room} حتى يؤكدوا استلامها.",
+  urgentBacklog:
+    "يجب أن تصل أولًا {eventCount} رسالة سابقة على الأقل من هذه الغرفة إلى {servers}. على وصلة بطيئة تصل الرسالة أسرع في غرفة هادئة.",
+  urgentBacklogUnknown: "يتعذر الآن التحقق مما إذا كانت رسائل سابقة ستؤخرها.",
+  membersCannotAcknowledge: "لا يُسمح للأعضاء العاديين بالتفاعل في هذه الغرفة، لذلك لن تصلك تأكيداتهم.",
+  urgentIn: "عاجل: {room}",
+  urgentNotification: "رسالة عاجلة تنتظر تأكيد استلامك.",
+  furtherUrgent: "رسائل عاجلة أخرى: {count}",
+  acknowledge: "تأكيد الاستلام",
+  hideUrgent: "إخفاء دون تأكيد الاستلام",
+  acknowledgements: "تأكيدات الاستلام",
+  acknowledgedBy: "أكّد الاستلام {count} من {total}",
+  countOfTotal: "{count} من {total}",
+  acknowledged: "أكّد الاستلام",
+  notAcknowledged: "لم يؤكد بعد",
+  serversLackMessage: "خوادم لم يتأكد وصول الرسالة إليها: {count}",
+  serverLacksMessage: "لم يتأكد الوصول",
+
   // Errors
   noConnection: "لا يوجد اتصال بخادمك.",
   serverBusy: "خادمك مشغول. حاول مجددًا بعد قليل.",

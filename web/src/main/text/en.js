@@ -258,6 +258,27 @@ export const ENGLISH = {
   lastModerator:
     "You are the last moderator. Without you, nobody can remove messages or people. Make someone else a moderator first.",
 
+  // Urgent messages
+  urgent: "Urgent",
+  sendUrgent: "Send as urgent",
+  confirmUrgent: "Send this message as urgent? It alerts every member of {room} until they acknowledge it.",
+  urgentBacklog:
+    "At least {eventCount} earlier messages of this room must first reach {servers}. On a slow link, it arrives sooner in a quiet room.",
+  urgentBacklogUnknown: "The page cannot check now whether earlier messages will delay it.",
+  membersCannotAcknowledge: "Ordinary members may not react in this room, so you will not get their acknowledgements.",
+  urgentIn: "Urgent: {room}",
+  urgentNotification: "An urgent message needs your acknowledgement.",
+  furtherUrgent: "Further urgent messages: {count}",
+  acknowledge: "Acknowledge",
+  hideUrgent: "Hide without acknowledging",
+  acknowledgements: "Acknowledgements",
+  acknowledgedBy: "Acknowledged by {count} of {total}",
+  countOfTotal: "{count} of {total}",
+  acknowledged: "acknowledged",
+  notAcknowledged: "not yet",
+  serversLackMessage: "Servers that are not known to have the message: {count}",
+  serverLacksMessage: "delivery not confirmed",
+
   // Errors
   noConnection: "No connection to your server.",
   serverBusy: "Your server is busy. Try again in a moment.",

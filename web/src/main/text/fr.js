@@ -274,6 +274,28 @@ export const FRENCH = {
   lastModerator:
     "Vous êtes le dernier modérateur. Sans vous, personne ne pourra supprimer de message ni expulser quelqu’un. Nommez d’abord un autre modérateur.",
 
+  // Urgent messages
+  urgent: "Urgent",
+  sendUrgent: "Envoyer comme urgent",
+  confirmUrgent: "Envoyer ce message comme urgent ? Il alerte chaque membre de {room} jusqu’à son accusé de réception.",
+  urgentBacklog:
+    "Au moins {eventCount} messages antérieurs de ce salon doivent d’abord atteindre {servers}. Sur une liaison lente, il arrive plus vite dans un salon calme.",
+  urgentBacklogUnknown: "La page ne peut pas vérifier maintenant si des messages antérieurs le retarderont.",
+  membersCannotAcknowledge:
+    "Les membres ordinaires ne peuvent pas réagir dans ce salon : vous ne recevrez pas leurs accusés de réception.",
+  urgentIn: "Urgent : {room}",
+  urgentNotification: "Un message urgent attend votre accusé de réception.",
+  furtherUrgent: "Autres messages urgents : {count}",
+  acknowledge: "Accuser réception",
+  hideUrgent: "Masquer sans accuser réception",
+  acknowledgements: "Accusés de réception",
+  acknowledgedBy: "Accusés de réception : {count} sur {total}",
+  countOfTotal: "{count} sur {total}",
+  acknowledged: "reçu",
+  notAcknowledged: "pas encore",
+  serversLackMessage: "Serveurs dont on ne sait pas s’ils ont le message : {count}",
+  serverLacksMessage: "remise non confirmée",
+
   // Errors
   noConnection: "Pas de connexion à votre serveur.",
   serverBusy: "Votre serveur est occupé. Réessayez dans un instant.",

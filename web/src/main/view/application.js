@@ -13,6 +13,7 @@ import { CreateRoomForm, DirectMessageForm, RoomFinder } from "./room-forms.js";
 import { RoomList } from "./room-list.js";
 import { SearchPanel } from "./search.js";
 import { VoiceRecorder } from "./upload.js";
+import { UrgentBanner } from "./urgent.js";
 
 export function Application() {
   const room = store.getOpenRoom();
@@ -26,6 +27,7 @@ export function Application() {
         { id: "offline", class: "banner warning", role: "status" },
         `${describeError(failure).summary} ${getText("unsentMessagesKept")}`,
       ),
+    h(UrgentBanner, null),
     h(
       "div",
       { id: "application", class: room && "room-open" },

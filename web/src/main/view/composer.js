@@ -1,13 +1,17 @@
 /** @import { DraftRelation } from "../model/draft-relation.js" */
 /** @import { Room } from "../model/room.js" */
+
 import { cancelRelation } from "../model/draft-relation.js";
+import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
+import { mayNotifyRoom } from "../model/urgent.js";
 import { getText } from "../text/translate.js";
 import { ErrorText, Form, SymbolButton } from "./controls.js";
 import { LocationButton } from "./location.js";
 import { h, useLayoutEffect, useRef } from "./preact.js";
 import { findPlainTarget, Quotation } from "./quotation.js";
 import { AttachButton, RecordButton } from "./upload.js";
+import { UrgentButton } from "./urgent.js";
 
 /** An on-screen keyboard has no Shift+Enter, so there Enter inserts a line break and only the button sends. */
 const TOUCH_SCREEN = matchMedia("(pointer: coarse)");
@@ -19,10 +23,10 @@ export function Composer({ room }) {
   useLayoutEffect(() => {
     if (relation) input.current?.focus();
   }, [relation]);
-  const sendDraft = () => {
+  const sendDraft = (isUrgent = false) => {
     input.current?.focus();
     if (!room.draftText.trim()) return;
-    store.outbox.addMessage(room.id, room.draftText, { relation: room.draftRelation });
+    store.outbox.addMessage(room.id, room.draftText, { relation: room.draftRelation, isUrgent });
     room.setDraft("");
     cancelRelation(room);
     room.timeline.jumpToEvent("");
@@ -44,7 +48,7 @@ export function Composer({ room }) {
     relation && renderRelation(room, relation),
     h(
       Form,
-      { label: "send", action: sendDraft, keepsValues: true },
+      { label: "send", action: () => sendDraft(), keepsValues: true },
       !relation && h(AttachButton, { room }),
       h("textarea", {
         ref: input,
@@ -58,6 +62,10 @@ export function Composer({ room }) {
         onKeyDown: handleKey,
       }),
       !room.draftText && !relation && [h(LocationButton, { room }), h(RecordButton, { room })],
+      room.draftText.trim() &&
+        !relation?.edit &&
+        mayNotifyRoom(room, ownUserId) &&
+        h(UrgentButton, { room, sendDraft: () => sendDraft(true) }),
     ),
   );
 }

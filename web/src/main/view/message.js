@@ -3,6 +3,7 @@
 /** @import { OutgoingMessage } from "../model/outbox.js" */
 /** @import { ReactionList } from "../model/reactions.js" */
 /** @import { Room } from "../model/room.js" */
+
 import { redactEvent } from "../model/actions.js";
 import { ApiError } from "../model/api.js";
 import { findFileSource } from "../model/downloads.js";
@@ -12,7 +13,9 @@ import { getTargetId, isEdit, isValidEdit } from "../model/relations.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { getSuccessorId } from "../model/upgrades.js";
+import { isUrgentEvent } from "../model/urgent.js";
 import { formatDuration, formatTime, getText } from "../text/translate.js";
+import { showAcknowledgements } from "./acknowledgements.js";
 import { Button, ErrorText, UserName } from "./controls.js";
 import { showConfirmation } from "./dialog.js";
 import { LinkedText, MessageBody } from "./message-body.js";
@@ -36,7 +39,7 @@ import { getRoomTitle } from "./room-list.js";
  * @property {FileRequest | undefined} fileRequest
  * @property {ReactionList | undefined} reactions
  *
- * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, loggedOutUsers: string, isUnencrypted: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
+ * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, loggedOutUsers: string, isUnencrypted: boolean, isUrgent: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
  */
 
 const MemoizedMessage = memoizeComponent(Message);
@@ -66,6 +69,7 @@ export function renderMessage(room, storedEvent, delivery) {
       .listUsers(event)
       .filter((userId) => room.readers.isUnreadBy(event, userId))
       .join(getText("listSeparator")),
+    isUrgent: isUrgentEvent(room, storedEvent),
     isMarked: event.event_id === store.markedEventId,
     dayOfMonth: new Date().getDate(),
     ...delivery,
@@ -103,6 +107,10 @@ function Message(props) {
         : null,
       event.unsigned?.["org.dunmore.weft.concurrent_with_ban"] && renderLabel("error", getText("concurrentWithBan")),
       !isRedacted(event) && [
+        props.isUrgent && renderLabel("error", getText("urgent")),
+        props.isUrgent &&
+          room.section === "join" &&
+          h(Button, { label: "acknowledgements", action: () => showAcknowledgements(room, event.event_id) }),
         props.isUnencrypted && renderLabel("warning", getText("notEncrypted")),
         renderHolders(event, props),
         isOwn && renderKeylessUsers(event),
@@ -169,6 +177,7 @@ export function renderOutgoingMessage(room, message) {
     h(
       "footer",
       { class: "detail" },
+      message.isUrgent && renderLabel("error", getText("urgent")),
       renderSendState(room, message),
       isRefused && isText && room.section === "join" && h(Button, { label: "edit", action: editMessage }),
       (isFinal || !eventId) && h(Button, { label: isFinal ? "discard" : "cancel", action: removeMessage }),

@@ -614,8 +614,8 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
-    public CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId) {
-        return holderCounter.countHolders(roomId, eventId);
+    public CompletableFuture<Set<String>> findHolders(RoomId roomId, EventId eventId) {
+        return holderCounter.findHolderNames(roomId, eventId);
     }
 
     private final class PeerListener implements PeerManager.Listener {

@@ -124,8 +124,8 @@ public interface RoomGateway {
     @Nullable
     String findAdvanceBanSender(Room room, String userId);
 
-    /** Asks the reachable member servers whether they hold an event, and counts those that do, this one included. */
-    CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId);
+    /** Asks the reachable member servers whether they hold an event, and names those that do, this one included. */
+    CompletableFuture<Set<String>> findHolders(RoomId roomId, EventId eventId);
 
     /** The catch-ups of all rooms together. */
     enum CatchUpState {

@@ -49,6 +49,7 @@ public final class HolderCounter {
     private static final int MAX_ASKED_MEMBERS = 3;
 
     private final Scheduler scheduler;
+    private final Peer self;
     private final long ownNameHash;
     private final Replicator replicator;
     private final Requests requests;
@@ -58,18 +59,28 @@ public final class HolderCounter {
 
     public HolderCounter(Scheduler scheduler, Peer self, Replicator replicator, Requests requests) {
         this.scheduler = scheduler;
+        this.self = self;
         ownNameHash = self.getNameHash();
         this.replicator = replicator;
         this.requests = requests;
     }
 
-    public CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId) {
+    /** Completes with the names of the members that hold the event. */
+    public CompletableFuture<Set<String>> findHolderNames(RoomId roomId, EventId eventId) {
         long startMillis = scheduler.getNow();
         return startQuery(roomId, eventId)
                 .thenCompose(hashes -> scheduler.getNow() - startMillis < MIN_STALL_MILLIS
                         ? CompletableFuture.completedFuture(hashes)
                         : repeatQuery(roomId, eventId, hashes))
-                .thenApply(List::size);
+                .thenApply(hashes -> resolveNames(roomId, Set.copyOf(hashes)));
+    }
+
+    private Set<String> resolveNames(RoomId roomId, Set<Long> nameHashes) {
+        RoomReplica replica = replicator.findReplica(roomId);
+        return Stream.concat(Stream.of(self), replica == null ? Stream.empty() : replica.getMembers().stream())
+                .filter(peer -> nameHashes.contains(peer.getNameHash()))
+                .map(Peer::getName)
+                .collect(Collectors.toSet());
     }
 
     /** Completes with whether one of a few members, connected ones first, confirms the event. A silent room has no links. */

@@ -135,7 +135,7 @@ class HolderCountTest {
         CompletableFuture<Integer> count = new CompletableFuture<>();
         ServerProcess process = simulation.getServer(serverIndex).getProcess();
         process.runTask(() -> {
-            var _ = process.getNode().countHolders(roomId, eventId).thenAccept(count::complete);
+            var _ = process.getNode().findHolders(roomId, eventId).thenAccept(names -> count.complete(names.size()));
         });
         return simulation.awaitResult(count);
     }

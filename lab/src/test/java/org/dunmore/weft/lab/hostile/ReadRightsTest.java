@@ -125,7 +125,7 @@ class ReadRightsTest {
             EventId eventId =
                     simulation.awaitResult(simulation.getUser(step % 2).sendMessage(roomId));
             simulation.getServer(step % 2).getProcess().runTask(() -> {
-                var _ = node.countHolders(roomId, eventId);
+                var _ = node.findHolders(roomId, eventId);
             });
             simulation.runFor(530);
             assertThat(node.getRoomStatus(roomId).pendingEventCount()).isZero();

@@ -43,6 +43,7 @@ import org.dunmore.weft.server.client.status.BanQueries;
 import org.dunmore.weft.server.client.status.Reachability;
 import org.dunmore.weft.server.client.status.StatusEndpoints;
 import org.dunmore.weft.server.client.sync.TimelineApi;
+import org.dunmore.weft.server.client.urgent.UrgentEndpoints;
 import org.dunmore.weft.server.client.userdata.AccountData;
 import org.dunmore.weft.server.client.userdata.Filters;
 import org.dunmore.weft.server.client.userdata.PushRuleEndpoints;
@@ -170,6 +171,7 @@ public final class ClientApi {
         serviceApi = new ServiceApi(context, serviceSessions, accounts, timeline, aliases::listAliases);
         serviceApi.addRoutes(routes);
         new BanQueries(context, queries).addRoutes(routes);
+        new UrgentEndpoints(context, routes, rooms, this::getView).addRoutes();
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability, receipts).addRoutes();
     }

@@ -68,6 +68,7 @@ final class FakeGateway implements RoomGateway {
     final FakeMailbox mailbox = new FakeMailbox();
     final Map<String, String> advanceBanSenders = new HashMap<>();
     int pendingEventCount;
+    Set<String> holderNames = Set.of("a.test");
     boolean hasSilentPeers;
     CatchUpState catchUpState = CatchUpState.NONE;
     List<PeerStatus> peerStatuses = List.of();
@@ -338,7 +339,7 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
-    public CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId) {
-        return CompletableFuture.completedFuture(1);
+    public CompletableFuture<Set<String>> findHolders(RoomId roomId, EventId eventId) {
+        return CompletableFuture.completedFuture(holderNames);
     }
 }

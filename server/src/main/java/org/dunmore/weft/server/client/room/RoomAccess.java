@@ -203,7 +203,7 @@ public final class RoomAccess {
                         .equals("world_readable");
     }
 
-    static boolean isJoined(Room room, String userId) {
+    public static boolean isJoined(Room room, String userId) {
         return room.getCurrentState().getMembership(userId) == Membership.JOIN && !room.isMemberHidden(userId);
     }
 

@@ -121,11 +121,11 @@ public final class StatusEndpoints {
                 .getId();
         holdersLimiter.acquirePermit(session.userId());
         String initialSetId = getServerSetId(room);
-        return context.gateway().countHolders(room.getId(), eventId).thenApply(holderCount -> {
+        return context.gateway().findHolders(room.getId(), eventId).thenApply(holders -> {
             String serverSetId = getServerSetId(room);
             // A server that left during the query may be among the holders, so only this server is then certain.
             return Response.fromJson(JsonFields.createObject()
-                    .put("holder_count", serverSetId.equals(initialSetId) ? holderCount : 1)
+                    .put("holder_count", serverSetId.equals(initialSetId) ? holders.size() : 1)
                     .put("server_count", room.getServers().getJoinedServers().size())
                     .put("server_set_id", serverSetId));
         });

@@ -1,0 +1,167 @@
+package org.dunmore.weft.server.client.urgent;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.graph.UrgentMessages;
+import org.dunmore.weft.core.state.StateCategory;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Memberships;
+import org.dunmore.weft.core.view.RelationIndex;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.SlicedLoop;
+import org.dunmore.weft.server.client.room.RoomAccess;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The endpoints of docs/reference/urgent-messages.md. */
+public final class UrgentEndpoints {
+    private static final String ROOM_PREFIX = "/_weft/client/v1/rooms/{roomId}";
+    private static final int MAX_EXAMINED_MESSAGES_PER_ROOM = 100;
+    /** This many events take 3 s of half a link of 64 kbit/s, or 16 s if they are encrypted. */
+    private static final int BACKLOG_EVENT_COUNT = 100;
+
+    /** An outage starts at most about this long before it is observed. */
+    private static final long OUTAGE_DETECTION_MILLIS = 10_000;
+
+    private final ServerContext context;
+    private final SessionRouter routes;
+    private final RoomAccess rooms;
+    private final Function<Room, RoomView> views;
+    private final KnownHolders holders;
+
+    public UrgentEndpoints(
+            ServerContext context, SessionRouter routes, RoomAccess rooms, Function<Room, RoomView> views) {
+        this.context = context;
+        this.routes = routes;
+        this.rooms = rooms;
+        this.views = views;
+        holders = new KnownHolders(context);
+    }
+
+    public void addRoutes() {
+        routes.getRouter().addAsyncRoute("GET", "/_weft/client/v1/urgent", this::listUnacknowledged);
+        routes.getRouter()
+                .addAsyncRoute("GET", ROOM_PREFIX + "/acknowledgements/{eventId}", this::listAcknowledgements);
+        routes.getRouter().addAsyncRoute("GET", ROOM_PREFIX + "/backlog", this::listBackloggedServers);
+    }
+
+    private CompletableFuture<Response> listUnacknowledged(Request request) {
+        String userId = routes.authenticateRequest(request).userId();
+        ObjectNode response = JsonFields.createObject();
+        ArrayNode chunk = response.putArray("chunk");
+        return SlicedLoop.runSteps(
+                        context, rooms.listJoinedRooms(userId), room -> addUnacknowledged(room, userId, chunk))
+                .thenApply(_ -> Response.fromJson(response));
+    }
+
+    private CompletableFuture<Void> addUnacknowledged(Room room, String userId, ArrayNode chunk) {
+        List<Integer> positions =
+                context.rooms().getUrgentMessages().listPositions(room, MAX_EXAMINED_MESSAGES_PER_ROOM);
+        if (positions.isEmpty() || room.isDeleted()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        RoomView view = views.apply(room);
+        return indexRelations(view)
+                .thenCompose(_ -> SlicedLoop.runActions(context, positions.reversed(), position -> {
+                    if (!room.isDeleted() && needsAcknowledgement(view, room.getEvent(position), userId)) {
+                        chunk.addObject()
+                                .put("room_id", room.getId().toString())
+                                .put("event_id", room.getEvent(position).getId().toString());
+                    }
+                }));
+    }
+
+    /** A message that precedes the user's join was not addressed to that user. */
+    private static boolean needsAcknowledgement(RoomView view, StoredEvent event, String userId) {
+        Room room = view.getRoom();
+        if (!RoomAccess.isJoined(room, userId)
+                || event.getSender().equals(userId)
+                || hasAcknowledged(view, RelationIndex.hashParent(event.getId()), userId)) {
+            return false;
+        }
+        StateEvent join =
+                Memberships.findFirstJoin(requireNonNull(room.getCurrentState().get(EventTypes.MEMBER, userId)));
+        return !view.isInPast(event, Memberships.findUnreadStartPosition(view, join))
+                && view.getAccess(userId).canSee(event.getPosition())
+                && view.isShownInFull(event.getPosition())
+                && UrgentMessages.isAuthorized(room, event);
+    }
+
+    private CompletableFuture<Response> listAcknowledgements(Request request) {
+        String userId = routes.authenticateRequest(request).userId();
+        Room room = rooms.getJoinedRoom(RoomAccess.parseRoomId(request), userId);
+        RoomView view = views.apply(room);
+        StoredEvent event = RoomAccess.getVisibleEvent(view, userId, request.getPathParameter("eventId"));
+        byte[] eventHash = RelationIndex.hashParent(event.getId());
+        SortedSet<String> acknowledged = new TreeSet<>();
+        SortedSet<String> pending = new TreeSet<>();
+        return holders.findPendingServers(view, event, userId)
+                .thenCompose(result -> indexRelations(view)
+                        .thenCompose(_ -> SlicedLoop.runActions(
+                                context, room.getCurrentState().selectEvents(StateCategory.JOIN), join -> {
+                                    String memberId = join.getStateKey();
+                                    if (!memberId.equals(event.getSender()) && !room.isMemberHidden(memberId)) {
+                                        (hasAcknowledged(view, eventHash, memberId) ? acknowledged : pending)
+                                                .add(memberId);
+                                    }
+                                }))
+                        .thenApply(_ -> {
+                            // An acknowledgement may have arrived since the query.
+                            acknowledged.stream()
+                                    .map(Identifiers::getServerName)
+                                    .forEach(result.pendingServers()::remove);
+                            return Response.fromJson(Map.of(
+                                    "acknowledged", acknowledged,
+                                    "pending", pending,
+                                    "pending_servers", result.pendingServers()));
+                        }));
+    }
+
+    /** Lists the servers that must receive at least {@link #BACKLOG_EVENT_COUNT} events of the room before a new message. */
+    private CompletableFuture<Response> listBackloggedServers(Request request) {
+        String userId = routes.authenticateRequest(request).userId();
+        Room room = rooms.getJoinedRoom(RoomAccess.parseRoomId(request), userId);
+        StoredEvent event = room.getEvent(Math.max(0, room.getLength() - BACKLOG_EVENT_COUNT));
+        return holders.findPendingServers(views.apply(room), event, userId).thenApply(result -> {
+            Map<String, Long> unreachableSince =
+                    context.gateway().getRoomStatus(room.getId()).unreachableSince();
+            // An unreachable server cannot answer, but it has what was written before its outage.
+            result.pendingServers()
+                    .removeIf(name -> unreachableSince.containsKey(name)
+                            ? event.getTimestamp() < unreachableSince.get(name) - OUTAGE_DETECTION_MILLIS
+                            : !result.isComplete());
+            return Response.fromJson(
+                    Map.of("min_event_count", BACKLOG_EVENT_COUNT, "servers", result.pendingServers()));
+        });
+    }
+
+    private CompletableFuture<Void> indexRelations(RoomView view) {
+        RelationIndex relations = view.getOrder().getRelations();
+        int endPosition = view.getRoom().getLength();
+        Stream<Boolean> slices = Stream.generate(() -> view.getRoom().isDeleted() || relations.indexSlice(endPosition))
+                .takeWhile(isDone -> !isDone);
+        return SlicedLoop.runActions(context, slices::iterator, _ -> {});
+    }
+
+    private static boolean hasAcknowledged(RoomView view, byte[] eventHash, String userId) {
+        RelationIndex.Child annotation = view.getOrder().getRelations().findAcknowledgement(eventHash, userId);
+        return annotation != null
+                && (view.isUnmoderated(annotation.id(), userId) || view.isShownInFull(annotation.position()));
+    }
+}
