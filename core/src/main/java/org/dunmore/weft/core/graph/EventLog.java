@@ -34,6 +34,7 @@ final class EventLog implements RowContext {
     private static final int INITIAL_TAIL_BYTES = 256;
 
     final TextStore texts;
+    final ContentLengths contentLengths;
 
     private final KeyValueStore store;
     private final int roomNumber;
@@ -63,6 +64,7 @@ final class EventLog implements RowContext {
         length += tail.rowCount;
         flushedLength = length;
         caches.tails().put(roomNumber, 0, tail);
+        contentLengths = new ContentLengths(this);
     }
 
     int getLength() {
@@ -120,6 +122,7 @@ final class EventLog implements RowContext {
         if (body.textLength() > TextStore.MAX_SHORT_TEXT_BYTES) {
             texts.storeLongText(length, body);
         }
+        contentLengths.recordEvent(length, body.getContentLength());
         Segment tail = growingTail != null ? growingTail : startAppend();
         tail.appendRow(caches.rowWriter().encodeRow(row, parentPositions, length++, branch, cutPoint));
         if (row.entry().signature() != null) {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.catchup;
 
+import org.dunmore.weft.core.graph.ContentLengths;
 import org.dunmore.weft.core.graph.Room;
 
 /** Estimates how many bytes events take in a gap. */
@@ -9,8 +10,7 @@ public final class GapSize {
 
     public static final int TYPICAL_EVENT_BYTES = 48;
 
-    private static final int SAMPLE_COUNT = 4;
-    /** Fewer events are not worth the samples. */
+    /** Fewer events never count as a large gap. */
     private static final int MIN_EVENT_COUNT = 16;
 
     private GapSize() {}
@@ -26,13 +26,7 @@ public final class GapSize {
 
     /** Returns about the bytes that one of the last {@code eventCount} events of {@code room} takes in a pack. */
     public static int estimateEventBytes(Room room, int eventCount) {
-        int contentBytes = 0;
-        for (int index = 0; index < SAMPLE_COUNT; index++) {
-            contentBytes += room.getEvent(room.getLength() - 1 - index * eventCount / SAMPLE_COUNT)
-                    .getLocalPackedBody()
-                    .getContentLength();
-        }
         // Text compresses to about half.
-        return contentBytes / SAMPLE_COUNT / 2;
+        return ContentLengths.estimateMeanLength(room, eventCount) / 2;
     }
 }
