@@ -49,6 +49,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [cold-ingest](cold-ingest.md): Importing a gap in a cold JVM.
 - [parallel-import](parallel-import.md): Importing on several cores, and keeping other work out of a heal. **Partly superseded** by [import-redesign](import-redesign.md).
 - [import-redesign](import-redesign.md): Cutting the CPU time of a heal by a quarter.
+- [message-verdicts](message-verdicts.md): Reusing the verdict on a sender's messages across state events, and kicks in the import benchmark.
 - [heal-cpu-by-cause](heal-cpu-by-cause.md): The CPU time of a crowded heal, by cause.
 - [batching](batching.md): Batching live traffic by a poll interval.
 - [live-cpu](live-cpu.md): The CPU time and latency of a live event.
@@ -159,6 +160,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes of 0.3.0 cost together.
 - [where-a-heal-takes-time](where-a-heal-takes-time.md): The phases and waits of a heal of 150 servers on one machine, beside its limit.
 - [full-size-0.5](full-size-0.5.md): Where the time of a heal goes with 400 real servers of release 0.5.0, on fast links and on field links.
+- [full-size-0.6](full-size-0.6.md): The same for release 0.6.0, and for 1,000 servers.
 - [cost-of-release-0.5](cost-of-release-0.5.md): The heal times after the fixes of 0.5.0.
 - [reproduction-scripts](reproduction-scripts.md): The reported bugs' scripts, and the tests that replace outdated ones.
 - [failed-seeds](failed-seeds.md): Simulator seeds that failed, and their causes.

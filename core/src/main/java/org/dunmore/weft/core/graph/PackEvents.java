@@ -11,6 +11,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.IdTable;
+import org.dunmore.weft.core.state.MessageBasis;
 import org.jspecify.annotations.Nullable;
 
 /** The events of a pack that is being imported: their IDs, their authors, and where the room already holds them. */
@@ -71,6 +72,10 @@ final class PackEvents implements HashedPack.EntryFilter {
 
         /** The last frontier in whose state the sender was found to be permitted a plain message, or -1. */
         int permittingFrontier = -1;
+
+        /** The basis of that verdict, if it is known. */
+        @Nullable
+        MessageBasis permittingBasis;
 
         Author(PackOrigin origin) {
             this.origin = origin;
