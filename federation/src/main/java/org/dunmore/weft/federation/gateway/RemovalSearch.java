@@ -29,7 +29,6 @@ import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message;
-import org.dunmore.weft.federation.wire.Message.Announce;
 
 /**
  * Looks for a server that can prove this server's removal from a room, after a member said that it cannot. Only a
@@ -153,12 +152,10 @@ public final class RemovalSearch {
         for (Peer peer : candidates) {
             Connection connection = peer.getConnection();
             if (connection != null) {
-                search.askedPeers.add(peer);
                 // The room's links announce late, and only to members, although the writer may have joined later.
-                Room room = replica.getRoom();
-                connection.sendMessage(new Announce(
-                        room.getId(),
-                        room.getTipIds().stream().limit(Announce.MAX_TIPS).toList()));
+                if (replica.getLink(peer).tryAnnounceAllTips(connection)) {
+                    search.askedPeers.add(peer);
+                }
             } else if (peer.isUnreachable()) {
                 peers.getPlanner().requestProbe(peer, DialPriority.LAZY);
             } else if (dialCount++ < MAX_PARALLEL_DIALS) {

@@ -81,8 +81,14 @@ final class LinkAdvertiser {
     private long postponedUntilMillis;
     private long diskWaitEndMillis = Scheduler.NEVER;
 
-    /** Until then, many tips would exceed the peer's {@link RequestLimit}. Like that limit, it outlasts a connection. */
+    /**
+     * Until then, many tips could exceed the peer's {@link RequestLimit}. Like that limit, it outlasts a connection. It
+     * applies on a LAN too, because the peer may have measured a longer round trip.
+     */
     private long nextFullListMillis = Scheduler.DISTANT_PAST;
+
+    /** Whether the last announcement omitted tips only to shorten it, so that it is not worth repeating. */
+    private boolean announcedSample;
 
     private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
 
@@ -145,6 +151,18 @@ final class LinkAdvertiser {
             lastDuplicateReportMillis = now;
             sendAnnouncement(connection, true, 0, now);
         }
+    }
+
+    /** Sends the room's tips, also to a peer that is no member. Returns false if its {@link RequestLimit} may not admit them yet. */
+    boolean tryAnnounceAllTips(Connection connection, long now) {
+        if (now < nextFullListMillis) {
+            return false;
+        }
+        List<EventId> tips =
+                local.room().getTipIds().stream().limit(Announce.MAX_TIPS).toList();
+        nextFullListMillis = now + RequestLimit.getTipDelayMillis(tips.size());
+        connection.sendMessage(new Announce(roomId, tips));
+        return true;
     }
 
     private long reportBacklog(Connection connection, long now) {
@@ -235,6 +253,9 @@ final class LinkAdvertiser {
             dueMillis = Math.max(dueMillis, current.getOpenedMillis() + (long) (interval * (1 + link.getJitter()) / 2));
             dueMillis = Math.max(dueMillis, postponedUntilMillis);
         }
+        if (!changed && announcedSample && !hasLargeGrowth()) {
+            dueMillis = Math.max(dueMillis, nextFullListMillis);
+        }
         dueMillis = Scheduler.roundUpToTick(dueMillis);
         if (now < dueMillis) {
             return dueMillis;
@@ -278,6 +299,7 @@ final class LinkAdvertiser {
         int maxCount = busy || now < nextFullListMillis ? BUSY_TIP_COUNT : Announce.MAX_TIPS;
         announcedAllTips =
                 local.sendLimit().isLogSendable() && (tips.size() <= maxCount || maxCount == Announce.MAX_TIPS);
+        announcedSample = local.sendLimit().isLogSendable() && !announcedAllTips;
         announcedFrontier = announcedAllTips ? room.getCurrentFrontier() : -1;
         if (tips.size() > maxCount) {
             tips.subList(maxCount / 2, tips.size() - maxCount / 2).clear();
@@ -287,7 +309,7 @@ final class LinkAdvertiser {
             Collections.rotate(tips, (int) (link.getJitter() * tips.size()));
             tips.subList(LAST_RESORT_TIP_COUNT, tips.size()).clear();
         }
-        if (peer.isOverWan() && tips.size() > BUSY_TIP_COUNT) {
+        if (tips.size() > BUSY_TIP_COUNT) {
             nextFullListMillis = now + RequestLimit.getTipDelayMillis(tips.size());
         }
         current.getBatch()
@@ -311,6 +333,7 @@ final class LinkAdvertiser {
     /** Has the tips announced again after the link's usual interval, because the peer may have discarded them. */
     void repeatAnnouncement() {
         announcedAllTips = false;
+        announcedSample = false;
         announcedFrontier = -1;
     }
 

@@ -30,6 +30,9 @@ final class RemovalNotice {
     private int checkedLength = -1;
     private int position = -1;
 
+    /** How many of the first {@link #tips} this server holds. Each append continues the look-ups from there. */
+    private int heldTipCount;
+
     RemovalNotice(LocalRoom local, RoomImporter importer, String serverName) {
         this.local = local;
         this.importer = importer;
@@ -63,12 +66,16 @@ final class RemovalNotice {
                 && selectTips()
                 && checkedLength != room.getLength()) {
             checkedLength = room.getLength();
-            int[] tipPositions = tips.stream()
-                    .mapToInt(room::resolveReference)
-                    .takeWhile(tipPosition -> tipPosition >= 0)
-                    .toArray();
-            connection.chargeOverhead(100L * (tipPositions.length + 1), "announcements");
-            if (tipPositions.length == tips.size()) {
+            int formerCount = heldTipCount;
+            while (heldTipCount < tips.size() && room.resolveReference(tips.get(heldTipCount)) >= 0) {
+                heldTipCount++;
+            }
+            connection.chargeOverhead(100L * (heldTipCount - formerCount + 1), "announcements");
+            if (heldTipCount == tips.size()) {
+                int[] tipPositions = tips.stream()
+                        .mapToInt(room::resolveReference)
+                        .filter(tipPosition -> tipPosition >= 0)
+                        .toArray();
                 tips = List.of();
                 announceRemoval(connection, tipPositions);
             }
@@ -80,6 +87,7 @@ final class RemovalNotice {
             tips = newerTips;
             newerTips = List.of();
             checkedLength = -1;
+            heldTipCount = 0;
         }
         return !tips.isEmpty();
     }

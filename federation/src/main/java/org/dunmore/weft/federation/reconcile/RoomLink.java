@@ -112,6 +112,11 @@ public final class RoomLink {
         advertiser.setIndirectPresence(entries);
     }
 
+    /** See {@link LinkAdvertiser#tryAnnounceAllTips}. */
+    public boolean tryAnnounceAllTips(Connection connection) {
+        return advertiser.tryAnnounceAllTips(connection, local.getNow());
+    }
+
     void repeatAnnouncement() {
         advertiser.repeatAnnouncement();
         timer.wakeSoon();
