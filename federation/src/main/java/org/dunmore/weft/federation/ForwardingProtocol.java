@@ -21,8 +21,8 @@ public abstract class ForwardingProtocol implements Protocol {
     }
 
     @Override
-    public long onAccepted(ServerCertificate certificate, int roundTripMillis) {
-        return delegate.onAccepted(certificate, roundTripMillis);
+    public long onAccepted(ServerCertificate certificate, int roundTripMillis, int handshakeMillis) {
+        return delegate.onAccepted(certificate, roundTripMillis, handshakeMillis);
     }
 
     @Override

@@ -407,8 +407,8 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
-    public long onAccepted(ServerCertificate certificate, int roundTripMillis) {
-        return peers.handleAccepted(certificate, roundTripMillis);
+    public long onAccepted(ServerCertificate certificate, int roundTripMillis, int handshakeMillis) {
+        return peers.handleAccepted(certificate, roundTripMillis, handshakeMillis);
     }
 
     @Override

@@ -62,8 +62,13 @@ public interface Protocol {
     /** Reports that TLS completed on a dialed connection. */
     void onSecured(long connectionId, ServerCertificate certificate);
 
-    /** Reports an inbound connection that completed TLS, and returns its ID. */
-    long onAccepted(ServerCertificate certificate, int roundTripMillis);
+    /**
+     * Reports an inbound connection that completed TLS, and returns its ID.
+     *
+     * @param roundTripMillis as TCP has measured it, which may be only as far as a proxy
+     * @param handshakeMillis from the first bytes of TLS to its completion, which is a round trip to the peer itself
+     */
+    long onAccepted(ServerCertificate certificate, int roundTripMillis, int handshakeMillis);
 
     void onFrame(long connectionId, byte[] frame);
 

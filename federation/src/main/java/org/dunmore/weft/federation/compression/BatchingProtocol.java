@@ -55,8 +55,8 @@ public final class BatchingProtocol extends ForwardingProtocol {
     }
 
     @Override
-    public long onAccepted(ServerCertificate certificate, int roundTripMillis) {
-        long connectionId = delegate.onAccepted(certificate, roundTripMillis);
+    public long onAccepted(ServerCertificate certificate, int roundTripMillis, int handshakeMillis) {
+        long connectionId = delegate.onAccepted(certificate, roundTripMillis, handshakeMillis);
         channels.put(connectionId, new Channel(connectionId));
         return connectionId;
     }

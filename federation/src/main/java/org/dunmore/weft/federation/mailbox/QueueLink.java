@@ -15,6 +15,9 @@ final class QueueLink {
 
     private static final int MAX_WINDOW_BYTES = 256 << 10;
 
+    /** A second of a link of 64 kbit/s. */
+    private static final int INITIAL_DELAY_WINDOW_BYTES = 8000;
+
     /** A status shows no queue if it exceeds the least round trip by at most a quarter and this much. */
     private static final long MAX_JITTER_MILLIS = 20;
 
@@ -41,11 +44,8 @@ final class QueueLink {
     private long sentPosition;
     private long minRoundTripMillis = Integer.MAX_VALUE;
 
-    /**
-     * The window on a path that counts as saturated, as one behind a proxy that terminates TCP always does. It grows only while
-     * the statuses show no queue.
-     */
-    private int saturatedWindowBytes;
+    /** The window on a WAN or a saturated path. It grows only while the statuses show no queue. */
+    private int delayWindowBytes = INITIAL_DELAY_WINDOW_BYTES;
 
     /** Whether the peer must first say what it holds. The destination is not asked, so that batches precede the events. */
     private boolean needsOffer;
@@ -77,7 +77,7 @@ final class QueueLink {
             long position = queue.findNextPosition(sentPosition);
             byte[] batch = position == 0 ? null : queue.readBatch(position);
             if (batch == null) {
-                saturatedWindowBytes = Math.min(saturatedWindowBytes, unansweredBytes);
+                delayWindowBytes = Math.min(delayWindowBytes, Math.max(unansweredBytes, INITIAL_DELAY_WINDOW_BYTES));
                 return;
             }
             sentPosition = position;
@@ -114,10 +114,8 @@ final class QueueLink {
         long roundTripMillis = queue.context.getScheduler().getNow() - message.sentMillis;
         minRoundTripMillis = Math.min(minRoundTripMillis, roundTripMillis);
         boolean wasQueued = roundTripMillis > minRoundTripMillis + minRoundTripMillis / 4 + MAX_JITTER_MILLIS;
-        saturatedWindowBytes = Math.clamp(
-                (long) saturatedWindowBytes + (wasQueued ? -message.byteCount : message.byteCount),
-                0,
-                MAX_WINDOW_BYTES);
+        delayWindowBytes = Math.clamp(
+                (long) delayWindowBytes + (wasQueued ? -message.byteCount : message.byteCount), 0, MAX_WINDOW_BYTES);
     }
 
     /** A destination that has lost the predecessor of the first batch accepts its own receipt instead. */
@@ -134,7 +132,7 @@ final class QueueLink {
         int siteSize = peer.isShared() ? queue.context.peerManager().getSites().getOwnSiteSize() : 1;
         int windowBytes =
                 Math.clamp(connection.getWriteRate(), MIN_WINDOW_BYTES / (siteSize * siteSize), MAX_WINDOW_BYTES);
-        return peer.isPathSaturated() ? Math.min(windowBytes, saturatedWindowBytes) : windowBytes;
+        return peer.isOverWan() || peer.isPathSaturated() ? Math.min(windowBytes, delayWindowBytes) : windowBytes;
     }
 
     private void sendMessage(MailboxMessage message, int byteCount) {

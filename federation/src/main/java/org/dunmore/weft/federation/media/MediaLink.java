@@ -38,7 +38,11 @@ final class MediaLink {
     /** The link that sends this one's requests, if the peer forwards them to other servers. */
     private final @Nullable MediaLink directLink;
 
-    private final TransferWindow window = new TransferWindow();
+    private TransferWindow window = new TransferWindow();
+
+    /** Whether the round trips in {@link #window} include the path beyond a proxy. */
+    private boolean isProxied;
+
     private final LinkedHashMap<Integer, PendingRequest> pendingById = new LinkedHashMap<>();
     private int lastRequestId;
     private int reservedBytes;
@@ -119,8 +123,7 @@ final class MediaLink {
         return sendRequest(id -> new RangeRequest(id, reference, offset, length))
                 .thenApply(reply -> {
                     if (reply.bytes().length >= TransferWindow.MIN_BYTES) {
-                        window.recordReply(
-                                sentMillis, scheduler.getNow(), packetRoundTrips.applyAsInt(connection.getId()));
+                        recordReply(sentMillis);
                     }
                     return reply;
                 });
@@ -172,5 +175,14 @@ final class MediaLink {
         connection.markUsed();
         connection.sendMessage(new Message.Media(requestFactory.apply(lastRequestId)));
         return pending.reply;
+    }
+
+    private void recordReply(long sentMillis) {
+        if (isProxied != connection.getPeer().isProxied()) {
+            isProxied = !isProxied;
+            window = new TransferWindow();
+        }
+        window.recordReply(
+                sentMillis, scheduler.getNow(), isProxied ? -1 : packetRoundTrips.applyAsInt(connection.getId()));
     }
 }

@@ -26,6 +26,9 @@ final class Dialer {
     /** A handshake that is abandoned on a congested link has used the link for nothing, so its timeout is long. */
     private static final int HANDSHAKE_TIMEOUT_ROUND_TRIPS = 24;
 
+    /** How long one handshake of each peer may go on. A proxy can take a round trip to connect, and TLS takes another. */
+    private static final long MAX_LATE_HANDSHAKE_MILLIS = 35_000;
+
     /** A successful probe stays open this long, so that a request that it triggers saves a round trip. */
     private static final long PROBE_LINGER_MILLIS = 200;
 
@@ -51,7 +54,9 @@ final class Dialer {
         /** The dial has failed by its timeout, but {@link DialExtensions} keeps its socket open for a late answer. */
         EXTENDED,
         CONNECTED,
-        SECURING
+        SECURING,
+        /** TLS has failed by its timeout, but may still complete: a proxy that terminates TCP hides the round trip. */
+        SECURING_LATE
     }
 
     private static final class Dial {
@@ -110,6 +115,7 @@ final class Dialer {
     boolean hasDial(Peer peer, boolean ignoresUnanswered) {
         for (Dial dial : getDials(peer)) {
             if (!dial.isFallback()
+                    && dial.phase != Phase.SECURING_LATE
                     && (!dial.isUnanswered() || (dial.phase == Phase.CONNECTING && !ignoresUnanswered))) {
                 return true;
             }
@@ -255,11 +261,22 @@ final class Dialer {
                 reportFailure(dial);
                 dial.phase = Phase.EXTENDED;
                 scheduleTimeout(dial, dial.endMillis - scheduler.getNow());
+            } else if (phase == Phase.SECURING
+                    && !dial.isFallback()
+                    && timeoutMillis < MAX_LATE_HANDSHAKE_MILLIS
+                    && !hasLateHandshake(dial.peer)) {
+                reportFailure(dial);
+                dial.phase = Phase.SECURING_LATE;
+                scheduleTimeout(dial, MAX_LATE_HANDSHAKE_MILLIS - timeoutMillis);
             } else {
                 abortDial(dial);
                 reportFailure(dial);
             }
         });
+    }
+
+    private boolean hasLateHandshake(Peer peer) {
+        return getDials(peer).stream().anyMatch(dial -> dial.phase == Phase.SECURING_LATE);
     }
 
     private boolean mayExtend(Dial dial) {
@@ -271,7 +288,7 @@ final class Dialer {
     }
 
     private void reportFailure(Dial dial) {
-        if (dial.phase == Phase.EXTENDED || dial.isFallback()) {
+        if (dial.phase == Phase.EXTENDED || dial.phase == Phase.SECURING_LATE || dial.isFallback()) {
             return;
         }
         Peer peer = dial.peer;

@@ -2,7 +2,10 @@ package org.dunmore.weft.federation.peer;
 
 import org.dunmore.weft.federation.runtime.Scheduler;
 
-/** The delay of the path to one peer, from the round trips of TCP handshakes and of pings. */
+/**
+ * The delay of the path to one peer, from the round trips of TCP handshakes and of pings. A proxy that terminates TCP answers
+ * handshakes itself, so the delay beyond it is added to them once pings have confirmed it (journal/field-faults.md).
+ */
 final class PathEstimator {
     /** A path with a shorter round trip is a LAN. */
     static final int LAN_ROUND_TRIP_MILLIS = 5;
@@ -22,6 +25,18 @@ final class PathEstimator {
 
     private static final int MAX_QUEUE_DELAY_MILLIS = 8000;
     private static final long QUEUE_MEMORY_MILLIS = 40_000;
+
+    /** A shorter delay that TCP does not show can be that of a loaded server. */
+    private static final int MIN_PROXY_DELAY_MILLIS = 200;
+
+    /** The least response timeout covers a shorter delay. */
+    private static final int MIN_SUSPECTED_DELAY_MILLIS = 1000;
+
+    /** The confirmed part of every round trip that lies beyond a proxy. */
+    private int proxyDelayMillis;
+
+    /** The least of the last TLS handshake and the pings since, all of which the peer itself has answered. */
+    private int minAnswerMillis;
 
     private boolean withinSite;
     private long steadyPingMillis;
@@ -52,11 +67,17 @@ final class PathEstimator {
     }
 
     /** {@code afterOutage} says that the route may have changed since the last sample. */
-    void recordRoundTrip(int millis, boolean afterOutage, long now) {
+    void recordRoundTrip(int tcpMillis, boolean afterOutage, long now) {
+        boolean confirmsProxy = needsHandshakeSample()
+                && !afterOutage
+                && minAnswerMillis >= 3 * steadyPingMillis / 4
+                && minAnswerMillis - tcpMillis >= MIN_PROXY_DELAY_MILLIS;
+        proxyDelayMillis = confirmsProxy ? minAnswerMillis - tcpMillis : proxyDelayMillis;
+        int millis = tcpMillis + proxyDelayMillis;
         boolean leftSite = minRoundTripMillis < SITE_ROUND_TRIP_MILLIS
                 && millis >= SITE_ROUND_TRIP_MILLIS
                 && (afterOutage || millis >= 4 * SITE_ROUND_TRIP_MILLIS);
-        boolean newRoute = leftSite || (needsHandshakeSample() && isSimilar(millis, steadyPingMillis));
+        boolean newRoute = leftSite || confirmsProxy || (needsHandshakeSample() && isSimilar(millis, steadyPingMillis));
         // The pings' delay was that of the longer route.
         queueDelayMillis = newRoute ? 0 : queueDelayMillis;
         steadyPingCount = 0;
@@ -67,8 +88,40 @@ final class PathEstimator {
         recordQueue(millis, now);
     }
 
+    /** Returns whether a proxy is confirmed. TCP's own measurements then end at the proxy. */
+    boolean isProxied() {
+        return proxyDelayMillis > 0;
+    }
+
+    /** Returns whether TCP shows a local path and the peer has never answered promptly, so that pings should decide. */
+    boolean mayHaveProxy() {
+        return roundTripMillis < SITE_ROUND_TRIP_MILLIS && minAnswerMillis - roundTripMillis >= MIN_PROXY_DELAY_MILLIS;
+    }
+
+    void recordTlsHandshake(int millis) {
+        minAnswerMillis = millis;
+        checkProxyDelay();
+    }
+
+    /** Discards the delay of a proxy if the peer has answered sooner. */
+    private void checkProxyDelay() {
+        if (minAnswerMillis < 3L * proxyDelayMillis / 4) {
+            roundTripMillis = Math.max(0, roundTripMillis - proxyDelayMillis);
+            minRoundTripMillis = Math.min(minRoundTripMillis, roundTripMillis);
+            proxyDelayMillis = 0;
+        }
+    }
+
+    /** Returns how much longer than the round trip the peer has taken for TLS and every ping since, if that is long. */
+    int getSuspectedDelayMillis() {
+        int delayMillis = minAnswerMillis - Math.max(0, roundTripMillis);
+        return delayMillis >= MIN_SUSPECTED_DELAY_MILLIS ? delayMillis : 0;
+    }
+
     /** A ping includes the peer's own delay, and its answer can be sent early, so only a TCP handshake changes the route. */
     void recordPong(long millis, long now) {
+        minAnswerMillis = (int) Math.min(minAnswerMillis, millis);
+        checkProxyDelay();
         pongRoundTripMillis = millis;
         recordPing(millis, now);
         recordQueue(millis, now);
@@ -173,7 +226,8 @@ final class PathEstimator {
 
     /** Returns the round trip with its present queue. The last ping corrects a handshake that has waited in a queue. */
     long getExpectedRoundTripMillis(long now) {
-        return Math.min(minRoundTripMillis, pongRoundTripMillis) + getQueueDelayMillis(now);
+        return Math.min(minRoundTripMillis, pongRoundTripMillis)
+                + Math.max(getQueueDelayMillis(now), getSuspectedDelayMillis());
     }
 
     private long getQueueDelayMillis(long now) {
@@ -195,7 +249,7 @@ final class PathEstimator {
      * the path to the proxy, and the fastest ping shows the rest.
      */
     int getEndToEndRoundTripMillis() {
-        return Math.max(roundTripMillis, pongCount > 1 ? minPongMillis : 0);
+        return Math.max(roundTripMillis + getSuspectedDelayMillis(), pongCount > 1 ? minPongMillis : 0);
     }
 
     /** Returns the least round trip of the present route, or -1 before the first sample. */
@@ -218,7 +272,9 @@ final class PathEstimator {
     }
 
     long getPeriodMillis(boolean shared, long now) {
-        return computePeriodMillis(shared, Math.max(0, minRoundTripMillis) + getQueueDelayMillis(now));
+        // A hostile peer gains no more time by delaying TLS than by delaying pings.
+        long delayMillis = Math.clamp(getSuspectedDelayMillis(), getQueueDelayMillis(now), MAX_QUEUE_DELAY_MILLIS);
+        return computePeriodMillis(shared, Math.max(0, minRoundTripMillis) + delayMillis);
     }
 
     private static long computePeriodMillis(boolean shared, long pathMillis) {

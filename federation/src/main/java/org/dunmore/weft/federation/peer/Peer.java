@@ -234,9 +234,19 @@ public final class Peer {
         return Math.max(0, path.getRoundTripMillis());
     }
 
-    /** Like {@link #getRoundTripMillis}, but includes the path beyond a proxy that terminates TCP. */
+    /** Like {@link #getRoundTripMillis}, but includes the delay of a suspected proxy. Use it for timeouts. */
+    public int getResponseRoundTripMillis() {
+        return getRoundTripMillis() + path.getSuspectedDelayMillis();
+    }
+
+    /** Like {@link #getResponseRoundTripMillis}, but includes any delay that all recent pings have had. */
     public int getEndToEndRoundTripMillis() {
         return path.getEndToEndRoundTripMillis();
+    }
+
+    /** Returns whether a proxy terminates TCP, so that the socket's round trip shows nothing of the link. */
+    public boolean isProxied() {
+        return path.isProxied();
     }
 
     /** Returns the least round trip of the present route, or -1. */
@@ -430,7 +440,7 @@ public final class Peer {
         }
     }
 
-    private void updateDistance() {
+    void updateDistance() {
         distanceClass = classifyDistance();
         path.setWithinSite(distanceClass == 0);
     }

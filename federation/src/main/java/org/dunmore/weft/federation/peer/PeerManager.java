@@ -178,6 +178,8 @@ public final class PeerManager {
         if (dial.peer().isSeedPlaceholder()) {
             peer.recordRoundTrip(dial.peer().getRoundTripMillis(), scheduler.getNow());
         }
+        peer.path.recordTlsHandshake((int) dial.handshakeMillis());
+        peer.updateDistance();
         uplink.recordHandshake(peer, dial.handshakeMillis());
         seeds.recordOwner(dial.address(), peer);
         addConnection(connectionId, certificate, true);
@@ -187,9 +189,10 @@ public final class PeerManager {
         }
     }
 
-    public long handleAccepted(ServerCertificate certificate, int roundTripMillis) {
+    public long handleAccepted(ServerCertificate certificate, int roundTripMillis, int handshakeMillis) {
         long connectionId = dialer.allocateConnectionId();
         Peer peer = directory.getPeer(certificate.name());
+        peer.path.recordTlsHandshake(handshakeMillis);
         peer.recordRoundTrip(roundTripMillis, scheduler.getNow());
         if (peer.isConnected()) {
             admission.deferConnection(connectionId, certificate);
@@ -315,7 +318,11 @@ public final class PeerManager {
         long formerSentBytes = connection.sentControlBytes;
         try {
             cost += switch (message) {
-                case Ping _, Pong _, Message.LinkControl _, Unknown _ -> 0;
+                case Pong _ -> {
+                    connection.getPeer().updateDistance();
+                    yield 0;
+                }
+                case Ping _, Message.LinkControl _, Unknown _ -> 0;
                 case Hello hello -> handleHello(connection, hello);
                 case DirectoryDigest digest -> gossip.handleDigest(connection, digest);
                 case DirectorySummary summary -> gossip.handleSummary(connection, summary);
@@ -415,6 +422,10 @@ public final class PeerManager {
         LOG.debug("Connected to {}, round trip {} ms", peer.getName(), peer.path.getRoundTripMillis());
         connection.chargeOverhead(CONNECTION_COST, "connections");
         sendHello(connection);
+        if (peer.path.getSuspectedDelayMillis() > 0) {
+            // A prompt pong shows that a loss or a busy peer delayed TLS, and restores the short timeouts.
+            connection.sendMessage(new Ping());
+        }
         gossip.sendDigest(connection);
         listener.onConnected(connection);
         planner.recordConnected(peer);
@@ -458,6 +469,12 @@ public final class PeerManager {
             heartbeats.checkRoute();
         }
         for (Connection connection : connections.values()) {
+            if (connection.getPeer().path.mayHaveProxy()
+                    && !connection.liveness.awaitsPong()
+                    && !connection.getPeer().path.needsHandshakeSample()
+                    && !yieldsToHeal()) {
+                connection.measureQueueDelay();
+            }
             if (connection.getPeer().path.needsHandshakeSample()
                     && !connection.getPeer().isRelayed()
                     && !connection.getPeer().getAddresses().isEmpty()) {
@@ -574,7 +591,10 @@ public final class PeerManager {
 
         @Override
         public int measurePacketRoundTripMillis(long connectionId) {
-            return packetRoundTrips.applyAsInt(connectionId);
+            Connection connection = connections.get(connectionId);
+            return connection == null || connection.getPeer().isProxied()
+                    ? -1
+                    : packetRoundTrips.applyAsInt(connectionId);
         }
     }
 

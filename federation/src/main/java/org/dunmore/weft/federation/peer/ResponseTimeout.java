@@ -76,12 +76,15 @@ final class ResponseTimeout {
 
     /** Returns {@link #getTimeoutMillis} without the slack of late responses, which earlier cuts may have caused. */
     long getBaseTimeoutMillis() {
-        return MIN_TIMEOUT_MILLIS + 4L * path.getRoundTripMillis();
+        return MIN_TIMEOUT_MILLIS + 4L * path.getRoundTripMillis() + 3L * path.getSuspectedDelayMillis() / 2;
     }
 
     /** Returns the time after which a response is overdue. The peer is then probably gone, but may only be slow. */
     long getOverdueMillis(long now) {
-        return MIN_OVERDUE_MILLIS + path.getRoundTripMillis() + getTotalSlackMillis(now);
+        return MIN_OVERDUE_MILLIS
+                + path.getRoundTripMillis()
+                + path.getSuspectedDelayMillis()
+                + getTotalSlackMillis(now);
     }
 
     /** Like {@link #getOverdueMillis}, but with only the slack of the delays that were measured. */

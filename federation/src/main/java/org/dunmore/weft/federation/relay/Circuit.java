@@ -71,7 +71,7 @@ final class Circuit implements Connection.StreamWorker {
 
     void consumeBytes(int byteCount) {
         long elapsedMillis = scheduler.getNow() - periodStartMillis;
-        long periodMillis = MIN_PERIOD_MILLIS + connection.getPeer().getRoundTripMillis();
+        long periodMillis = MIN_PERIOD_MILLIS + connection.getPeer().getResponseRoundTripMillis();
         if (elapsedMillis >= periodMillis) {
             previousPeriodBytes = periodBytes * periodMillis / elapsedMillis;
             periodBytes = 0;

@@ -113,7 +113,7 @@ final class RouteFinder {
             relay.sendMessage(new RelayMessage.Watch(target.getName()));
             answerDeadline = Math.max(
                     answerDeadline,
-                    now + ANSWER_TIMEOUT_MILLIS + relay.getPeer().getRoundTripMillis());
+                    now + ANSWER_TIMEOUT_MILLIS + relay.getPeer().getResponseRoundTripMillis());
         }
     }
 
@@ -247,6 +247,6 @@ final class RouteFinder {
     }
 
     private int getRoundTripMillis(RelayLink relay) {
-        return relay.getPeer().getRoundTripMillis() + reportedRoundTrips.getOrDefault(relay, 0);
+        return relay.getPeer().getResponseRoundTripMillis() + reportedRoundTrips.getOrDefault(relay, 0);
     }
 }

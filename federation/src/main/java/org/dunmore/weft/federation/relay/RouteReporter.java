@@ -98,6 +98,6 @@ final class RouteReporter {
     private void sendRoute(RelayLink watcher, String serverName) {
         RelayLink target = links.get(serverName);
         watcher.sendMessage(new RelayMessage.Route(
-                serverName, target == null ? 0 : Math.max(1, target.getPeer().getRoundTripMillis())));
+                serverName, target == null ? 0 : Math.max(1, target.getPeer().getResponseRoundTripMillis())));
     }
 }

@@ -94,9 +94,11 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
             delayMillis = CALLBACK_TIMEOUT_MILLIS
                     + (long) CALLBACK_TIMEOUT_ROUND_TRIPS
                             * Math.max(
-                                    caller.getRoundTripMillis(), relay.getPeer().getRoundTripMillis());
+                                    caller.getResponseRoundTripMillis(),
+                                    relay.getPeer().getResponseRoundTripMillis());
         }
-        RouteFinder.Route route = new RouteFinder.Route(relay, relay.getPeer().getRoundTripMillis(), hasAddress);
+        RouteFinder.Route route =
+                new RouteFinder.Route(relay, relay.getPeer().getResponseRoundTripMillis(), hasAddress);
         handshakes.add(new Tunnel(scheduler, this, caller, route, request, delayMillis));
         return true;
     }
@@ -134,7 +136,7 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
         }
         getHandshakes(tunnel.relay).remove(tunnel);
         acceptedTunnel = tunnel;
-        long connectionId = delegate.onAccepted(certificate, roundTripMillis);
+        long connectionId = delegate.onAccepted(certificate, roundTripMillis, roundTripMillis);
         acceptedTunnel = null;
         tunnels.put(connectionId, tunnel);
         return connectionId;

@@ -95,8 +95,8 @@ public final class HostileProtocol extends ForwardingProtocol {
     }
 
     @Override
-    public long onAccepted(ServerCertificate certificate, int roundTripMillis) {
-        long connectionId = node.onAccepted(certificate, roundTripMillis);
+    public long onAccepted(ServerCertificate certificate, int roundTripMillis, int handshakeMillis) {
+        long connectionId = node.onAccepted(certificate, roundTripMillis, handshakeMillis);
         addPeer(connectionId, certificate);
         return connectionId;
     }

@@ -27,6 +27,7 @@ final class SimulatedConnection implements TcpSocket.Listener {
     private final boolean outbound;
 
     private long id;
+    private long handshakeStartMillis;
     private boolean secured;
     private boolean closed;
     private boolean reading = true;
@@ -145,7 +146,8 @@ final class SimulatedConnection implements TcpSocket.Listener {
             writeHandshake(process.getIdentity().certificate(), CLIENT_FLIGHT_BYTES);
             protocol.onSecured(id, certificate);
         } else {
-            id = protocol.onAccepted(certificate, measureRoundTripMillis());
+            id = protocol.onAccepted(
+                    certificate, measureRoundTripMillis(), (int) (process.getMonotonicMillis() - handshakeStartMillis));
             process.registerConnection(id, this);
         }
     }
@@ -155,6 +157,7 @@ final class SimulatedConnection implements TcpSocket.Listener {
     }
 
     private void writeHandshake(Object payload, int length) {
+        handshakeStartMillis = process.getMonotonicMillis();
         socket.write(payload, length);
         socket.flush();
     }

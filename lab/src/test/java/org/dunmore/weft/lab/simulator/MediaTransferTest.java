@@ -517,8 +517,8 @@ class MediaTransferTest {
             }
 
             @Override
-            public long onAccepted(ServerCertificate certificate, int roundTripMillis) {
-                long connectionId = delegate.onAccepted(certificate, roundTripMillis);
+            public long onAccepted(ServerCertificate certificate, int roundTripMillis, int handshakeMillis) {
+                long connectionId = delegate.onAccepted(certificate, roundTripMillis, handshakeMillis);
                 connectionIds
                         .computeIfAbsent(certificate.name(), _ -> new ArrayList<>())
                         .add(connectionId);

@@ -3,18 +3,20 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.dunmore.weft.core.crypto.ServerCertificate;
-import org.dunmore.weft.federation.Effect;
-import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two sites behind proxies that terminate TCP, so that a handshake takes 1 ms and a message's round trip 600 ms. */
 class ProxiedLinkTest {
     private final TreeFixture sites = new TreeFixture("ab");
     private final Simulation simulation = sites.simulation;
+    private boolean hasProxies = true;
 
     @Test
     void toDeviceBacklogDrainsAtTheRateOfTheLink() {
@@ -27,8 +29,9 @@ class ProxiedLinkTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {64_000, 256_000})
-    void toDeviceBacklogLeavesAThinLinkToMessages(int bitsPerSecond) {
+    @CsvSource({"64000, true", "256000, true", "64000, false", "256000, false"})
+    void toDeviceBacklogLeavesAThinLinkToMessages(int bitsPerSecond, boolean isProxied) {
+        hasProxies = isProxied;
         MailboxFixture mail = startServers(bitsPerSecond);
 
         mail.sendMessages(0, 1, 2000);
@@ -52,11 +55,8 @@ class ProxiedLinkTest {
         owner.awaitReplication(40_000);
     }
 
-    /** The link needs 3 s for the messages, and the rows take an eighth of it. With site labels, all messages arrive. */
+    /** The link needs 3 s for the messages, and the rows take an eighth of it. */
     @Test
-    @ExpectedToFail(
-            value = "without site labels, the server log holds the queue at a few batches a second",
-            withExceptions = AssertionError.class)
     void toDeviceBacklogDrainsBesideTheServerLogWithoutSiteLabels() {
         simulation.getServers().forEach(server -> server.setSite(""));
         MailboxFixture mail = startServers(2_000_000);
@@ -74,38 +74,80 @@ class ProxiedLinkTest {
                 .isEqualTo(500);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2000, true", "4000, true", "4000, false", "6000, false", "12000, true"})
+    void healNeedsOneConnectionAndAFewRoundTrips(int roundTripMillis, boolean hasLabels) {
+        if (!hasLabels) {
+            simulation.getServers().forEach(server -> server.setSite(""));
+        }
+        simulation.getServers().forEach(TerminatingProxy::install);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        int[] helloCount = {0};
+        simulation.addFrameListener((source, _, frame) ->
+                helloCount[0] += source.getIndex() == 0 && MessageCodec.decode(frame) instanceof Message.Hello ? 1 : 0);
+        fixture.splitNetwork(0);
+        sites.addLink("ab", 2_000_000, roundTripMillis);
+        EventId eventId = fixture.sendMessage(0);
+        simulation.runFor(60_000);
+
+        sites.network.healNetwork();
+
+        simulation.runUntil(
+                () -> fixture.hasEvent(1, eventId), 10_000 + 5L * roundTripMillis, () -> "event " + eventId);
+        for (int count = 0; count < 10; count++) {
+            fixture.awaitEvent(1 - count % 2, fixture.sendMessage(count % 2));
+        }
+        assertThat(helloCount[0]).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void pathCountsAsAWanUntilAPingReturnsSooner() {
+        Fixture fixture = startServers(2_000_000).fixture;
+        Peer peer = simulation
+                .getServer(0)
+                .getNode()
+                .getDirectory()
+                .getPeer(simulation.getServer(1).getName());
+        assertThat(peer.getMinRoundTripMillis()).isBetween(600, 650);
+        assertThat(peer.isOverWan()).isTrue();
+
+        sites.addLink("ab", 100_000_000, 1);
+        simulation.runFor(2000);
+        fixture.awaitEvent(1, fixture.sendMessage(0));
+        simulation.runFor(1000);
+
+        assertThat(peer.isOverWan()).isFalse();
+    }
+
+    @Test
+    void serversWithoutAddressesConvergeThroughARelayBehindAProxy() {
+        Simulation relayed = new Simulation(1, 3);
+        relayed.getServers().forEach(TerminatingProxy::install);
+        relayed.selectServers(1, 2).forEach(server -> server.setBehindNat(true));
+        relayed.startServers();
+        relayed.runFor(10_000);
+        List<SimulatedServer> members = relayed.selectServers(1, 2);
+        RoomId roomId = relayed.createRoom(members);
+        relayed.getNetwork().isolateServer(relayed.getServer(2));
+        relayed.getNetwork().addLink(relayed.selectServers(0, 1), relayed.selectServers(2), 2_000_000, 6000, 0);
+        relayed.awaitResult(relayed.getUser(1).sendMessage(roomId));
+        relayed.runFor(60_000);
+
+        relayed.getNetwork().healNetwork();
+
+        assertThat(relayed.awaitConvergence(roomId, members)).isLessThan(Simulation.CONVERGENCE_MILLIS);
+    }
+
     private MailboxFixture startServers(int bitsPerSecond) {
         sites.addLink("ab", bitsPerSecond, 600);
-        simulation.getServers().forEach(ProxiedLinkTest::hideRoundTrips);
+        if (hasProxies) {
+            simulation.getServers().forEach(TerminatingProxy::install);
+        }
         MailboxFixture mail = new MailboxFixture(simulation);
         for (int count = 0; count < 10; count++) {
             mail.fixture.awaitEvent(1 - count % 2, mail.fixture.sendMessage(count % 2));
             simulation.runFor(3000);
         }
         return mail;
-    }
-
-    private static void hideRoundTrips(SimulatedServer server) {
-        server.setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
-            @Override
-            public void onDialed(long connectionId, int roundTripMillis) {
-                super.onDialed(connectionId, 1);
-            }
-
-            @Override
-            public long onAccepted(ServerCertificate certificate, int roundTripMillis) {
-                return super.onAccepted(certificate, 1);
-            }
-
-            @Override
-            public List<Effect> drainEffects() {
-                return delegate.drainEffects();
-            }
-
-            @Override
-            public long poll() {
-                return delegate.poll();
-            }
-        });
     }
 }

@@ -132,7 +132,7 @@ class SenselessMessageTest implements TimeSource {
         started.getMailbox()
                 .startMailbox(fixture.simulation().mailboxHandlerFactory.apply(started));
         started.getInvites(fixture.getUser(0).id());
-        connectionId = started.onAccepted(fixture.getServer(1).getIdentity().certificate(), 1);
+        connectionId = started.onAccepted(fixture.getServer(1).getIdentity().certificate(), 1, 1);
         started.onFrame(connectionId, MessageCodec.encode(new Message.Hello(Protocol.FEATURES, "")));
         assertThat(runUntilIdle(started)).isFalse();
         return started;

@@ -103,7 +103,7 @@ final class InjectingProtocol extends ForwardingProtocol {
     private void ensureConnected() {
         if (injectedId == NO_CONNECTION) {
             clockOffsetMillis.addAndGet(RECONNECT_MILLIS);
-            injectedId = delegate.onAccepted(sender, 1);
+            injectedId = delegate.onAccepted(sender, 1, 1);
             delegate.onFrame(injectedId, MessageCodec.encode(new Message.Hello(Protocol.FEATURES, "")));
         }
     }

@@ -31,6 +31,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
     private final boolean outbound;
     private final ArrivalWatcher arrivals;
     private final SocketWriter writer;
+    private final SegmentMonitor segments;
     private final List<byte[]> unflushedFrames = new ArrayList<>();
 
     /** The lengths of the frames whose write the listener has yet to learn of, in order. */
@@ -40,6 +41,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
     private int writtenFrameCount;
 
     private @Nullable TlsCodec codec;
+    private long tlsStartMicros;
     private long id;
     /** Null until TLS completes. */
     private @Nullable Pacer pacer;
@@ -49,7 +51,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
     /** Whether the current read from the socket has completed a frame. */
     private boolean frameRead;
 
-    PeerConnection(Channel channel, FederationTls tls, LinkRates rates, boolean outbound, Listener listener) {
+    PeerConnection(
+            Channel channel,
+            FederationTls tls,
+            LinkRates rates,
+            SegmentLimits segmentLimits,
+            boolean outbound,
+            Listener listener) {
         this.channel = channel;
         this.tls = tls;
         this.rates = rates;
@@ -58,6 +66,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
         arrivals = new ArrivalWatcher(channel, () -> listener.onPartialFrame(this));
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
         writer = new SocketWriter(channel);
+        segments = new SegmentMonitor(channel, segmentLimits);
         channel.config().setRecvByteBufAllocator(new SharedReadBuffer());
         channel.pipeline().addLast(this);
     }
@@ -92,7 +101,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
         this.id = id;
     }
 
+    /** Returns the time since {@link #startTls}. */
+    int getTlsAgeMillis() {
+        return (int) ((Sockets.getNowMicros() - tlsStartMicros) / 1000);
+    }
+
     void startTls() {
+        tlsStartMicros = Sockets.getNowMicros();
         codec = new TlsCodec(tls, outbound, this::writeRecords);
         try {
             codec.startHandshake();
@@ -134,6 +149,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
     }
 
     private void writeRecords(byte[] records, int length, int frameCount) {
+        segments.recordWrite(length);
         ChannelFuture queuedWrite = writer.writeBytes(records, length);
         if (queuedWrite == null) {
             writtenFrameCount += frameCount;
@@ -161,6 +177,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
 
     /** Resets the connection without a notification. */
     void abortConnection() {
+        if (!closed) {
+            segments.recordClose();
+        }
         closed = true;
         Sockets.closeAtOnce(channel);
     }
@@ -204,12 +223,20 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
         int roundTripMillis = TcpOptions.getRoundTripMillis(channel);
         pacer = new Pacer(channel, this, rates.getUplinkRate());
         if (rates.hasDownlink()) {
-            // The protocol did not write this frame, so it is not reported.
-            writtenFrameCount--;
-            requireNonNull(codec).encodeFrames(List.of(rates.encodeDownlinkFrame()));
-            writer.flushQueue();
+            writeTransportFrame(rates.encodeDownlinkFrame());
+        }
+        byte[] limitFrame = outbound ? null : segments.createLimitFrame();
+        if (limitFrame != null) {
+            writeTransportFrame(limitFrame);
         }
         listener.onSecured(this, peer, roundTripMillis);
+    }
+
+    /** The protocol did not write {@code frame}, so it is not reported. */
+    private void writeTransportFrame(byte[] frame) throws SSLException {
+        writtenFrameCount--;
+        requireNonNull(codec).encodeFrames(List.of(frame));
+        writer.flushQueue();
     }
 
     private void handleFrame(byte[] frame) {
@@ -221,6 +248,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
         awaitsFirstFrame = false;
         if (downlinkRate.isPresent()) {
             requireNonNull(pacer).setPeerDownlinkRate(downlinkRate.getAsDouble());
+        } else if (outbound && SegmentMonitor.isLimitFrame(frame) && segments.adoptLimit(frame)) {
+            failConnection(null);
         } else {
             listener.onFrame(this, frame);
         }

@@ -19,7 +19,9 @@ final class PendingHandshakes {
     /** For each sweep interval. A handshake takes about 3 ms, so one address gets at most 8% of the event loop. */
     static final int MAX_STARTS_PER_ADDRESS = 128;
 
-    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** A proxy that terminates TCP can connect one and a half round trips of up to 30 s before TLS completes. */
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(50);
+
     private static final int SWEEP_SECONDS = 5;
 
     /** In order of arrival. */

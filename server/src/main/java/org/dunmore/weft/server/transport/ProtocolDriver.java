@@ -34,6 +34,7 @@ public final class ProtocolDriver {
     private final PollScheduler scheduler;
     private final PendingHandshakes pendingHandshakes;
     private final DialFilter dialFilter;
+    private final SegmentLimits segmentLimits = new SegmentLimits(Sockets::getNowMicros);
     private final PeerConnection.Listener connectionListener = new ConnectionListener();
     private final Long2ObjectOpenHashMap<PeerConnection> connections = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<SocketDial> dials = new Long2ObjectOpenHashMap<>();
@@ -79,7 +80,8 @@ public final class ProtocolDriver {
 
     public void acceptChannel(Channel channel) {
         TcpOptions.configureSocket(channel);
-        pendingHandshakes.addConnection(new PeerConnection(channel, tls, rates, false, connectionListener));
+        pendingHandshakes.addConnection(
+                new PeerConnection(channel, tls, rates, segmentLimits, false, connectionListener));
     }
 
     public void setStorageAvailable(boolean available) {
@@ -182,7 +184,7 @@ public final class ProtocolDriver {
 
     private void dialAddress(long id, String address) {
         counters.dialCount++;
-        SocketDial dial = new SocketDial(eventLoop, localAddress);
+        SocketDial dial = new SocketDial(eventLoop, localAddress, segmentLimits);
         dials.put(id, dial);
         var _ = dial.result.whenComplete((channel, failure) -> {
             if (dials.remove(id) == null) {
@@ -207,7 +209,7 @@ public final class ProtocolDriver {
     }
 
     private void addDialedConnection(long id, Channel channel) {
-        PeerConnection connection = new PeerConnection(channel, tls, rates, true, connectionListener);
+        PeerConnection connection = new PeerConnection(channel, tls, rates, segmentLimits, true, connectionListener);
         connection.setId(id);
         connections.put(id, connection);
         protocol.onDialed(id, TcpOptions.getRoundTripMillis(channel));
@@ -236,7 +238,7 @@ public final class ProtocolDriver {
             } else {
                 pendingHandshakes.removeConnection(connection);
                 deliverInput(() -> {
-                    connection.setId(protocol.onAccepted(peer, roundTripMillis));
+                    connection.setId(protocol.onAccepted(peer, roundTripMillis, connection.getTlsAgeMillis()));
                     connections.put(connection.getId(), connection);
                 });
             }

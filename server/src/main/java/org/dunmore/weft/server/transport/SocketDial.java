@@ -19,10 +19,12 @@ final class SocketDial {
 
     private final EventLoop eventLoop;
     private final InetAddress localAddress;
+    private final SegmentLimits segmentLimits;
     private int pendingCount;
 
     /** {@code localAddress} is the source address of the sockets of its IP version, unless it is the wildcard address. */
-    SocketDial(EventLoop eventLoop, InetAddress localAddress) {
+    SocketDial(EventLoop eventLoop, InetAddress localAddress, SegmentLimits segmentLimits) {
+        this.segmentLimits = segmentLimits;
         this.eventLoop = eventLoop;
         this.localAddress = localAddress;
     }
@@ -42,6 +44,7 @@ final class SocketDial {
 
     private void connectSocket(Channel channel, InetSocketAddress remote) {
         TcpOptions.configureSocket(channel);
+        TcpOptions.limitSegmentSize(channel, segmentLimits.getLimitBytes(remote.getAddress()));
         channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
         channel.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
         var _ = eventLoop.register(channel);

@@ -20,7 +20,9 @@ record TcpInfo(
         int minRoundTripMicros,
         long deliveryRate,
         long deliveredBytes,
-        int outOfOrderPacketCount) {
+        int outOfOrderPacketCount,
+        int segmentBytes,
+        int retransmissionCount) {
     private static final RawUnixChannelOption OPTION =
             new RawUnixChannelOption("RAW_TCP_INFO", TcpOptions.IPPROTO_TCP, 11, 232);
 
@@ -35,6 +37,8 @@ record TcpInfo(
                 info.getInt(148),
                 info.getLong(160),
                 info.getLong(120) + (long) info.getInt(28) * info.getInt(16),
-                info.getInt(224));
+                info.getInt(224),
+                info.getInt(16),
+                info.getInt(100));
     }
 }

@@ -33,6 +33,9 @@ public final class TcpOptions {
     private static final IntegerUnixChannelOption WINDOW_CLAMP =
             new IntegerUnixChannelOption("TCP_WINDOW_CLAMP", IPPROTO_TCP, 10);
 
+    private static final IntegerUnixChannelOption MAX_SEGMENT =
+            new IntegerUnixChannelOption("TCP_MAXSEG", IPPROTO_TCP, 2);
+
     /** Holds the initial window of packaging/initial-window.sh, and what follows it until a loss is repaired. */
     static final int INITIAL_RECEIVE_WINDOW_BYTES = 2 << 20;
 
@@ -72,6 +75,13 @@ public final class TcpOptions {
         channel.config().setOption(RECEIVE_LOW_WATERMARK, 1);
         channel.config().setOption(WINDOW_CLAMP, 0);
         return channel;
+    }
+
+    /** Sets the segment size that a socket uses and announces. It has no effect once the socket is connected. */
+    static void limitSegmentSize(Channel channel, int limitBytes) {
+        if (limitBytes != SegmentLimits.UNLIMITED) {
+            channel.config().setOption(MAX_SEGMENT, limitBytes);
+        }
     }
 
     /** The kernel raises the buffer to its minimum, and drops what the advertised window admitted beyond that. */

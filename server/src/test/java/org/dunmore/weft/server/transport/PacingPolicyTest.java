@@ -12,7 +12,7 @@ class PacingPolicyTest {
 
     @Test
     void ordinaryWindowNeedsNoProbe() {
-        PacingPolicy ordinary = new PacingPolicy(new TcpInfo(12, 0, 0, 0, 0, 0, 0, 0, 0));
+        PacingPolicy ordinary = new PacingPolicy(new TcpInfo(12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
         assertThat(ordinary.recordFrame(16_000, 0)).isFalse();
         assertThat(ordinary.getRate()).isEqualTo(UNLIMITED);
     }
@@ -103,6 +103,8 @@ class PacingPolicyTest {
                 ROUND_TRIP_MICROS,
                 deliveryRate,
                 acknowledgedBytes,
+                0,
+                0,
                 0);
     }
 }

@@ -142,7 +142,7 @@ class ProtocolDriverTest {
     }
 
     private Channel dialFromBeta(List<InetSocketAddress> addresses) throws Exception {
-        SocketDial dial = new SocketDial(beta.eventLoop, InetAddress.getLoopbackAddress());
+        SocketDial dial = new SocketDial(beta.eventLoop, InetAddress.getLoopbackAddress(), new SegmentLimits(() -> 0));
         beta.eventLoop.execute(() -> dial.connectSockets(addresses));
         return dial.result.get(30, TimeUnit.SECONDS);
     }
@@ -201,6 +201,7 @@ class ProtocolDriverTest {
                                 },
                                 null,
                                 LinkRates.UNKNOWN,
+                                new SegmentLimits(() -> 0),
                                 false,
                                 null);
                         pending.addConnection(connection);

@@ -84,7 +84,7 @@ final class ScriptedPeer implements Protocol, CommitGate, AutoCloseable {
     }
 
     @Override
-    public long onAccepted(ServerCertificate certificate, int roundTripMillis) {
+    public long onAccepted(ServerCertificate certificate, int roundTripMillis, int handshakeMillis) {
         inputs.add("accepted " + certificate.name());
         return nextInboundId++;
     }

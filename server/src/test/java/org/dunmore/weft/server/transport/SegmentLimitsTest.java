@@ -1,0 +1,44 @@
+package org.dunmore.weft.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class SegmentLimitsTest {
+    private static final InetAddress ADDRESS = InetAddress.ofLiteral("192.0.2.1");
+
+    private long nowMicros;
+    private final SegmentLimits limits = new SegmentLimits(() -> nowMicros);
+
+    @Test
+    void eachPairOfStallsLowersTheLimitOfOneAddressUntilItExpires() {
+        recordStalls(1, 1448);
+        assertThat(limits.getLimitBytes(ADDRESS)).isEqualTo(SegmentLimits.UNLIMITED);
+        recordStalls(1, 1448);
+        assertThat(limits.getLimitBytes(ADDRESS)).isEqualTo(1200);
+        recordStalls(2, 1188);
+        assertThat(limits.getLimitBytes(ADDRESS)).isEqualTo(536);
+        assertThat(limits.getLimitBytes(InetAddress.ofLiteral("192.0.2.2"))).isEqualTo(SegmentLimits.UNLIMITED);
+
+        nowMicros += TimeUnit.MINUTES.toMicros(10);
+
+        assertThat(limits.getLimitBytes(ADDRESS)).isEqualTo(SegmentLimits.UNLIMITED);
+    }
+
+    @Test
+    void stallsWithDeliveriesBetweenThemSetNoLimit() {
+        for (int count = 0; count < 10; count++) {
+            recordStalls(1, 1448);
+            limits.recordDelivery(ADDRESS);
+        }
+        assertThat(limits.getLimitBytes(ADDRESS)).isEqualTo(SegmentLimits.UNLIMITED);
+    }
+
+    private void recordStalls(int stallCount, int segmentBytes) {
+        for (int count = 0; count < stallCount; count++) {
+            limits.recordStall(ADDRESS, segmentBytes);
+        }
+    }
+}
