@@ -103,7 +103,7 @@ test("a logout warns and deletes the keys in every tab, and a key file restores 
   await clickButton(page.getByRole("dialog"), "Log out");
   await tab.getByLabel("User name").waitFor();
   await waitUntil("the key stores are deleted", async () => (await listKeyStores(page)).length === 0);
-  assert.deepEqual(await page.evaluate(() => Object.keys(localStorage)), []);
+  await waitUntil("nothing is stored", () => page.evaluate(() => localStorage.length === 0));
 
   await waitForDevices(users, users[0], 0);
   await sendText(partnerPage, "secret new");

@@ -1,4 +1,5 @@
 import { addChangeListener, notifyChange } from "./model/changes.js";
+import { startLogoutRequests } from "./model/logouts.js";
 import { session } from "./model/storage.js";
 import { store } from "./model/store.js";
 import { language } from "./text/translate.js";
@@ -22,6 +23,7 @@ addChangeListener(() => {
   render(h(session ? Application : LoginForm, null), document.body);
   updateAlerts();
   updateUrgentAlerts();
+  startLogoutRequests();
   if (session) store.startRequests(hasOpenDialog());
   else if (store.recording) store.discardRecording();
 });

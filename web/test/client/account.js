@@ -25,7 +25,10 @@ test("Enter registers, saving keeps the name, and a new password works", async (
   await page.getByLabel("New password").fill("battery staple");
   await clickButton(page, "Change password");
   await page.getByText("Your password is changed").waitFor();
+  page.link.bytesPerSecond = 2_500_000;
+  await page.waitForFunction(() => Object.keys(localStorage).some((key) => key.startsWith("weft.device.")));
   await clickButton(page, "Log out");
+  await clickButton(page.getByRole("dialog"), "Log out");
   await submitLogin(page, "amina", "battery staple");
   await page.getByText("Create a room").waitFor();
 });
@@ -45,7 +48,15 @@ test("a logout without a connection removes the login and the history from every
   await secondTab.getByText("This device has forgotten your login").waitFor();
   await page.getByLabel("User name").waitFor();
   await page.goto("about:blank");
-  assert.deepEqual(await secondTab.evaluate(() => Object.keys(localStorage)), []);
+  assert.match(await secondTab.evaluate(() => JSON.stringify(localStorage)), /^{"weft.logout [\w+/=]{44}":""}$/);
+
+  page.link.setUp(true);
+  await waitUntil("nothing is stored", () => secondTab.evaluate(() => localStorage.length === 0));
+  const { devices } = await user.callApi("GET", "/devices");
+  assert.deepEqual(
+    devices.map((device) => device.device_id),
+    [user.deviceId],
+  );
 });
 
 test("the page follows the browser's language, and Arabic runs from right to left", async () => {

@@ -5,6 +5,7 @@ import { toText } from "./events.js";
 import { deleteAllFiles } from "./file-storage.js";
 import { InputError } from "./input-error.js";
 import { deleteKeyStores } from "./key-store.js";
+import { queueLogout } from "./logouts.js";
 import { deleteValues, endSession, isSessionCurrent, ownUserId, startSession } from "./storage.js";
 
 const TOKEN_STAGE = "m.login.registration_token";
@@ -78,9 +79,11 @@ export async function registerUser(username, password, token) {
 /** Deletes the login and the user's data from this device, whether or not the server answers. */
 export async function logOut() {
   const request = callApi("POST", "/logout", {});
+  queueLogout();
   deleteUserData();
   endSession();
-  await request.catch(() => endSession("loggedOutLocally"));
+  // The request with the logout token may have come first.
+  await request.catch((error) => requireApiError(error).status === 401 || endSession("loggedOutLocally"));
 }
 
 function deleteUserData() {

@@ -79,7 +79,7 @@ export async function callApi(method, path, body, options = {}) {
   } finally {
     clearTimeout(timer);
   }
-  if (session && result.errcode === "M_UNKNOWN_TOKEN") {
+  if (session && accessToken && result.errcode === "M_UNKNOWN_TOKEN") {
     const isRevoked = result["org.dunmore.weft.password_changed"] === true;
     if (isRevoked) handleRevocation();
     endSession(isRevoked ? "sessionRevoked" : "sessionExpired");

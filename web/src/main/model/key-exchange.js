@@ -1,8 +1,10 @@
 /** @import { KeysClaimRequest, OlmMachine, OutgoingRequest, ToDeviceRequest } from "@matrix-org/matrix-sdk-crypto-wasm" */
+/** @import { Addressees } from "./addressees.js" */
 /** @import { CryptoLibrary } from "./crypto-library.js" */
 /** @import { MatrixEvent } from "./events.js" */
 /** @import { InboxEntry } from "./key-store.js" */
 /** @import { Room } from "./room.js" */
+import { isAddressee, LATER_USERS_PROPERTY } from "./addressees.js";
 import { ApiError, callApi, createTransactionId, encodePath } from "./api.js";
 import { toEncryptionError, toUserIds } from "./crypto-library.js";
 import { ENCRYPTION_TYPE, KEY_DEVICES_PROPERTY, KEYLESS_USERS_PROPERTY, toText } from "./events.js";
@@ -70,20 +72,33 @@ export class KeyExchange {
   }
 
   /**
-   * Returns the content of an m.room.encrypted event, after the server has stored its room key for the members' devices.
+   * Returns the content of an m.room.encrypted event, after the server has stored its room key for the addressees' devices.
    * @param {Room} room
    * @param {string} type
    * @param {MatrixEvent["content"]} content
+   * @param {(memberIds: string[]) => Addressees | undefined} getAddressees gets the present members
    * @returns {Promise<MatrixEvent["content"]>}
    */
-  encryptContent(room, type, content) {
+  async encryptContent(room, type, content, getAddressees) {
+    // The members come from the server, because the sync may lag.
+    /** @type {[{chunk: MatrixEvent[]}, {boot_id: string}]} */
+    const [{ chunk: memberEvents }, { boot_id: bootId }] = await Promise.all([
+      callApi("GET", encodePath`/rooms/${room.id}/members?not_membership=leave`),
+      callApi("GET", "/_weft/client/v1/boot"),
+    ]).catch((error) => {
+      this.#queriedRoomIds.clear();
+      throw error;
+    });
+    const addressees = getAddressees(listUserIds(selectMembers(memberEvents, ["join", "invite"])));
+    const members = selectMembers(
+      memberEvents,
+      getHistoryVisibility(room) === "joined" ? ["join"] : ["join", "invite"],
+    );
+    const recipients = members.filter((event) => event.state_key === ownUserId || isAddressee(event, addressees));
+    const userIds = listUserIds(recipients);
+    const laterUserIds = listUserIds(members.filter((event) => !recipients.includes(event)));
     return this.#runExchange(async (machine, library) => {
-      /** @type {[{chunk: MatrixEvent[]}, {boot_id: string}]} */
-      const [{ chunk: memberEvents }, { boot_id: bootId }] = await Promise.all([
-        callApi("GET", encodePath`/rooms/${room.id}/members?not_membership=leave`),
-        callApi("GET", "/_weft/client/v1/boot"),
-      ]);
-      const { userIds, hasAllUsers } = await this.#loadRecipients(machine, library, room, memberEvents);
+      const hasAllUsers = (await this.#loadDevices(machine, library, room, recipients)) && laterUserIds.length === 0;
       const deviceIdsByUser = await claimKeys(machine, library, userIds);
       const settings = createSettings(library, room);
       const roomId = new library.RoomId(room.id);
@@ -95,7 +110,7 @@ export class KeyExchange {
       for (const request of await machine.shareRoomKey(roomId, toUserIds(library, userIds), settings))
         await sendRequest(machine, library, request);
       if (hasAllUsers) this.#queriedRoomIds.add(room.id);
-      const plaintext = { ...content, ...describeRecipients(deviceIdsByUser) };
+      const plaintext = { ...content, ...describeRecipients(deviceIdsByUser, laterUserIds) };
       return JSON.parse(await machine.encryptRoomEvent(roomId, type, JSON.stringify(plaintext)));
     });
   }
@@ -118,24 +133,35 @@ export class KeyExchange {
   }
 
   /**
-   * Updates the devices of the users who may read a new message. Returns those, and whether the server omitted none.
+   * Updates the devices of `members`, and returns whether the server omitted none.
    * @param {OlmMachine} machine
    * @param {CryptoLibrary} library
    * @param {Room} room
-   * @param {MatrixEvent[]} memberEvents from the server, because the sync may lag
+   * @param {MatrixEvent[]} members
    */
-  async #loadRecipients(machine, library, room, memberEvents) {
-    const memberships = getHistoryVisibility(room) === "joined" ? ["join"] : ["join", "invite"];
-    const members = memberEvents.filter(({ content }) => memberships.includes(content.membership));
-    const userIds = members.map((event) => toText(event.state_key));
+  async #loadDevices(machine, library, room, members) {
+    const userIds = listUserIds(members);
     await machine.updateTrackedUsers(toUserIds(library, userIds));
     await sendPendingRequests(machine, library);
     // The sync need not report the devices of an invited user.
     if (this.#queriedRoomIds.has(room.id) && members.every(({ content }) => content.membership !== "invite"))
-      return { userIds, hasAllUsers: true };
+      return true;
     const response = await sendRequest(machine, library, machine.queryKeysForUsers(toUserIds(library, userIds)));
-    return { userIds, hasAllUsers: userIds.every((userId) => userId in response.device_keys) };
+    return userIds.every((userId) => userId in response.device_keys);
   }
+}
+
+/**
+ * @param {MatrixEvent[]} memberEvents
+ * @param {string[]} memberships
+ */
+function selectMembers(memberEvents, memberships) {
+  return memberEvents.filter(({ content }) => memberships.includes(content.membership));
+}
+
+/** @param {MatrixEvent[]} memberEvents */
+function listUserIds(memberEvents) {
+  return memberEvents.map((event) => toText(event.state_key));
 }
 
 /**
@@ -177,13 +203,15 @@ async function claimKeys(machine, library, userIds) {
 /**
  * Returns the properties of a plaintext from which its sender's pages tell who cannot read it.
  * @param {Map<string, string[]>} deviceIdsByUser
+ * @param {string[]} laterUserIds the members who are no addressees
  */
-function describeRecipients(deviceIdsByUser) {
+function describeRecipients(deviceIdsByUser, laterUserIds) {
   const entries = [...deviceIdsByUser];
   const keylessIds = entries.filter(([, deviceIds]) => deviceIds.length === 0).map(([userId]) => userId);
   const deviceCount = [...deviceIdsByUser.values()].flat().length;
   return {
     ...(keylessIds.length > 0 && { [KEYLESS_USERS_PROPERTY]: keylessIds.slice(0, MAX_KEYLESS_USER_COUNT) }),
+    ...(laterUserIds.length > 0 && { [LATER_USERS_PROPERTY]: laterUserIds.slice(0, MAX_KEYLESS_USER_COUNT) }),
     ...(deviceCount <= MAX_LISTED_DEVICE_COUNT && {
       [KEY_DEVICES_PROPERTY]: Object.fromEntries(entries.filter(([, deviceIds]) => deviceIds.length > 0)),
     }),

@@ -5,6 +5,7 @@ import { ApiError, createTransactionId } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { loadCryptoLibrary, toEncryptionError, toUserIds } from "./crypto-library.js";
 import { InputError } from "./input-error.js";
+import { queueLogout } from "./logouts.js";
 import { deleteValues, endSession, listValues, ownUserId, readValue, session, writeValue } from "./storage.js";
 import { TabLock } from "./tab-lock.js";
 
@@ -148,6 +149,7 @@ async function openMachine() {
     const identityKey = machine.identityKeys.ed25519.toBase64();
     if (record.identityKey && record.identityKey !== identityKey) {
       // The browser has deleted the store. Other devices reject new keys under the same device ID.
+      queueLogout();
       endSession("keysLost");
       throw new ApiError(401, {});
     }

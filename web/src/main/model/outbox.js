@@ -1,6 +1,8 @@
+/** @import { Addressees } from "./addressees.js" */
 /** @import { DraftRelation } from "./draft-relation.js" */
 /** @import { MatrixEvent } from "./events.js" */
 /** @import { KeyExchange } from "./key-exchange.js" */
+import { findAddressees } from "./addressees.js";
 import { ApiError, callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { convertForSuccessor, createTextContent } from "./draft-relation.js";
@@ -21,6 +23,8 @@ import { fetchSuccessorId } from "./upgrades.js";
 
 const OWN_MESSAGES_FILTER = JSON.stringify({ types: MESSAGE_TYPES, senders: [ownUserId] });
 const CHECK_INTERVAL_MILLIS = 1000;
+/** For this long after a message was written, the server's members replace those of the page, whose sync may lag. */
+const MEMBER_LIST_TIMEOUT_MILLIS = 2000;
 /** With this query, the server refuses an event with ENCRYPTED_ROOM_CODE if the room is encrypted. */
 const UNENCRYPTED_ROOM_QUERY = "?org.dunmore.weft.unless_encrypted=true";
 const ENCRYPTED_ROOM_CODE = "ORG.DUNMORE.WEFT_ENCRYPTED_ROOM";
@@ -43,6 +47,7 @@ export const REDACTED_ORIGINAL_CODE = "ORG.DUNMORE.WEFT_REDACTED_ORIGINAL";
  * @property {DraftRelation | null} [relation]
  * @property {string} [reactionTargetId] set for a reaction, whose key is `text`
  * @property {boolean} [isUrgent]
+ * @property {Addressees} [addressees] if the room was not encrypted when it was written, set at its first encryption
  * @property {Attempt} [firstAttempt]
  * @property {{status: number, body: Record<string, any>}} [failure] the response to the last attempt
  * @property {boolean} [isRefused] whether the server refused it permanently
@@ -56,7 +61,7 @@ export class Outbox {
   /** @type {OutgoingMessage[]} */
   messages = listValues("outbox");
   /** @type {Map<string, Task>} */
-  #sendTasksByRoomId = new Map();
+  #sendTasksByQueueId = new Map();
   /** @type {Map<string, {revision: number, arrivalIndex: number}>} */
   #checksByTransactionId = new Map();
   #checkTask = new Task(CHECK_INTERVAL_MILLIS);
@@ -76,11 +81,12 @@ export class Outbox {
   /**
    * @param {string} roomId
    * @param {string} text
-   * @param {Pick<OutgoingMessage, "attachment" | "relation" | "reactionTargetId" | "isUrgent">} details
+   * @param {Pick<OutgoingMessage, "attachment" | "relation" | "reactionTargetId" | "isUrgent" | "addressees">} details
    */
   addMessage(roomId, text, details, transactionId = createTransactionId()) {
+    const addressees = findAddressees(this.#rooms.get(roomId));
     // One key for each message, so that two tabs cannot overwrite each other's messages.
-    writeValue("outbox", transactionId, { transactionId, roomId, text, ...details });
+    writeValue("outbox", transactionId, { transactionId, roomId, text, addressees, ...details });
     this.#readMessages();
   }
 
@@ -119,6 +125,7 @@ export class Outbox {
         this.#updateMessage(message, {
           roomId,
           relation,
+          addressees: message.addressees && { ...message.addressees, endIndex: 0 },
           failure: undefined,
           isRefused: false,
           firstAttempt: undefined,
@@ -128,8 +135,8 @@ export class Outbox {
 
   /** Call it when another user's devices have changed. */
   retryKeylessMessages() {
-    for (const { roomId, failure } of this.messages)
-      if (failure?.body.errcode === NO_RECIPIENT_CODE) this.#sendTasksByRoomId.get(roomId)?.cancelDelay();
+    for (const task of this.#sendTasksByQueueId.values())
+      if (task.error?.body.errcode === NO_RECIPIENT_CODE) task.cancelDelay();
   }
 
   /** @param {(message: OutgoingMessage) => boolean} isDelayed whether a message must not be sent yet */
@@ -140,11 +147,24 @@ export class Outbox {
       } else if (message.eventId) {
         this.#trackSavedMessage(message, message.eventId);
       } else if (!message.isRefused && !isDelayed(message)) {
-        const task = this.#sendTasksByRoomId.get(message.roomId) ?? new Task();
-        this.#sendTasksByRoomId.set(message.roomId, task);
+        const queueId = this.#getQueueId(message);
+        const task = this.#sendTasksByQueueId.get(queueId) ?? new Task();
+        this.#sendTasksByQueueId.set(queueId, task);
         task.startIfDue(() => this.#sendMessage(message));
       }
     }
+  }
+
+  /**
+   * A room has one queue, except that a message which waits for keys delays none that has further addressees.
+   * @param {OutgoingMessage} message
+   */
+  #getQueueId({ roomId, addressees }) {
+    const waitingIds = this.messages.find(
+      (other) => other.roomId === roomId && other.failure?.body.errcode === NO_RECIPIENT_CODE,
+    )?.addressees?.userIds;
+    const hasFurtherUser = waitingIds && addressees?.userIds.some((userId) => !waitingIds.includes(userId));
+    return hasFurtherUser ? `${roomId} further addressees` : roomId;
   }
 
   /** @param {OutgoingMessage} message */
@@ -209,7 +229,15 @@ export class Outbox {
         throw new ApiError(400, { errcode: UNENCRYPTED_FILE_CODE });
       // Servers keep a file, and let the members fetch it, only if an event cites it.
       const files = [attachment?.file, attachment?.info?.thumbnail_file].filter(Boolean).map(({ url }) => ({ url }));
-      content = { ...(await this.#keyExchange.encryptContent(room, type, content)), ...metadata };
+      // A transaction ID starts with the time of its creation.
+      const isNew = Math.abs(Date.now() - Number.parseInt(transactionId, 10)) < MEMBER_LIST_TIMEOUT_MILLIS;
+      const ciphertext = await this.#keyExchange.encryptContent(room, type, content, (userIds) => {
+        if (!isNew && message.addressees) return message.addressees;
+        const addressees = { userIds, endIndex: 0 };
+        this.#updateMessage(message, { addressees });
+        return addressees;
+      });
+      content = { ...ciphertext, ...metadata };
       if (files.length > 0) content["org.dunmore.weft.files"] = files;
       type = ENCRYPTED_TYPE;
     }

@@ -2,7 +2,7 @@
 import { notifyChange } from "./changes.js";
 
 /** @typedef {{user_id: string, device_id: string, access_token: string, createsKeys?: boolean}} Session */
-/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "acknowledged" | "cache" | "cachedEvents" | "encrypted" | "device" | "inbox" | "revision" | "boot"} Category */
+/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "acknowledged" | "cache" | "cachedEvents" | "encrypted" | "device" | "inbox" | "revision" | "boot" | "logoutToken"} Category */
 
 const SESSION_KEY = "weft.session";
 /**
@@ -51,7 +51,7 @@ export function startSession(newSession) {
 export function endSession(noticeKey) {
   if (isSessionCurrent()) {
     localStorage.removeItem(SESSION_KEY);
-    deleteValues(...CACHE_CATEGORIES);
+    deleteValues(...CACHE_CATEGORIES, "logoutToken");
   }
   session = null;
   logoutNoticeKey = noticeKey;

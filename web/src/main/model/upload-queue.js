@@ -1,4 +1,5 @@
 /** @import { Outbox, OutgoingMessage } from "./outbox.js" */
+import { findAddressees } from "./addressees.js";
 import { createTransactionId, encodePath, fetchOptional } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { ENCRYPTION_TYPE } from "./events.js";
@@ -46,7 +47,8 @@ export class Uploads {
    * @param {number} [voiceMillis] the duration, if the file is a voice note
    */
   addUpload(roomId, file, voiceMillis) {
-    const record = { id: createTransactionId(), roomId, name: file.name, voiceMillis };
+    const addressees = findAddressees(this.#rooms.get(roomId));
+    const record = { id: createTransactionId(), roomId, name: file.name, voiceMillis, addressees };
     const upload = new Upload(record);
     try {
       writeValue("upload", record.id, record);
@@ -119,7 +121,8 @@ export class Uploads {
     try {
       const content = await upload.createContent(await getFile(), () => this.#fetchEncryptionFlag(upload.roomId));
       upload.controller.signal.throwIfAborted();
-      this.#outbox.addMessage(upload.roomId, content.body, { attachment: content }, upload.id);
+      const details = { attachment: content, addressees: readValue("upload", upload.id)?.addressees };
+      this.#outbox.addMessage(upload.roomId, content.body, details, upload.id);
       this.removeUpload(upload);
     } catch (error) {
       upload.error = error;

@@ -25,6 +25,7 @@ export class FileSizeError extends Error {
  * @property {string} roomId
  * @property {string} name
  * @property {number} [voiceMillis] the duration, if the file is a voice note
+ * @property {import("./addressees.js").Addressees} [addressees]
  * @property {ReturnType<typeof serializeRefusal>} [refusal]
  */
 

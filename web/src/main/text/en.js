@@ -41,7 +41,8 @@ export const ENGLISH = {
   sessionRevoked:
     "Your password was changed on another device. Your drafts, unsent messages and encryption keys were deleted here.",
   sessionExpired: "Your login has ended. Log in again; your unsent messages are kept.",
-  loggedOutLocally: "This device has forgotten your login. The server did not answer, so it may still list the device.",
+  loggedOutLocally:
+    "This device has forgotten your login, but the server did not answer. Open this page again when the server is reachable. Until then, others can send you encrypted messages that you can never read.",
 
   // Rooms
   allRooms: "All rooms",
@@ -118,7 +119,7 @@ export const ENGLISH = {
   readBy: "Read by {count}",
   unnamedReaders: "And {count} on other servers, which send no names in a room of this size.",
   readersHint:
-    "These people have had this message on their screen. Those on an unreachable server appear when its link is back.",
+    "These people have had this message on their screen. Others may have too: some apps report nothing, and those on an unreachable server appear when its link is back.",
   hiddenBySeal: "Hidden: nobody else can see this message",
   youAreSealed: "A moderator has sealed you or your server. Your new messages in this room are hidden from everyone.",
   arrivedLate: "Arrived {duration} late",
@@ -349,7 +350,7 @@ export const ENGLISH = {
   reactionsNotEncrypted: "Reactions are not encrypted.",
   messageDecrypting: "This message is encrypted. Preparing to decrypt it…",
   messageLacksKey:
-    "This message cannot be decrypted: this device has no key for it. The key may still arrive. If the message is older than your login, import your key file.",
+    "This message cannot be decrypted: this device has no key for it. Keys go only to the logins that the sender knew of when writing, so not to a later login or one beyond a split. Import a key file from another login, or ask the sender to write it again.",
   messageUndecryptable: "This message cannot be decrypted: it is damaged or forged. Ask its sender to send it again.",
   editUndecryptable: "This text is outdated. Its latest edit cannot be decrypted.",
   fileUndecryptable: "This file cannot be decrypted. Ask its sender to send it again.",
@@ -358,6 +359,7 @@ export const ENGLISH = {
     "Nobody else can decrypt this yet. The other person must open Weft, and their keys must reach your server. This page then sends it, if it is open.",
   recipientsLoggedOut: "Cannot be read by {users} without the keys of a login that has ended",
   recipientsLackKeys: "Cannot be read by {users}: no encryption keys when it was sent",
+  recipientsCameLater: "Cannot be read by {users}: not in the chat when it was written",
   keysUnreachable:
     "The server of {user} is unreachable, and your server has none of their keys. Try again when the link is back.",
   encryptionFailed:

@@ -46,7 +46,7 @@ export const FRENCH = {
     "Votre mot de passe a été changé sur un autre appareil. Vos brouillons, messages non envoyés et clés de chiffrement ont été supprimés ici.",
   sessionExpired: "Votre session a pris fin. Reconnectez-vous ; vos messages non envoyés sont conservés.",
   loggedOutLocally:
-    "Cet appareil a oublié votre session. Le serveur n’a pas répondu et peut encore le compter parmi vos appareils.",
+    "Cet appareil a oublié votre session, mais le serveur n’a pas répondu. Rouvrez cette page quand il sera joignable. D’ici là, on peut vous envoyer des messages chiffrés que vous ne pourrez jamais lire.",
 
   // Rooms
   allRooms: "Tous les salons",
@@ -127,7 +127,7 @@ export const FRENCH = {
   readBy: "Lu par {count}",
   unnamedReaders: "Et {count} sur d’autres serveurs, qui n’envoient pas de noms dans un salon de cette taille.",
   readersHint:
-    "Ces personnes ont eu ce message à l’écran. Celles d’un serveur injoignable apparaîtront au retour de sa liaison.",
+    "Ces personnes ont eu ce message à l’écran. D’autres aussi peut-être : certaines applications ne le signalent pas, et les personnes d’un serveur injoignable apparaîtront au retour de sa liaison.",
   hiddenBySeal: "Masqué : personne d’autre ne voit ce message",
   youAreSealed:
     "Un modérateur a masqué votre compte ou votre serveur. Personne ne voit vos nouveaux messages dans ce salon.",
@@ -372,7 +372,7 @@ export const FRENCH = {
   reactionsNotEncrypted: "Les réactions ne sont pas chiffrées.",
   messageDecrypting: "Ce message est chiffré. Préparation du déchiffrement…",
   messageLacksKey:
-    "Ce message ne peut pas être déchiffré : cet appareil n’en a pas la clé. Elle peut encore arriver. Si le message précède votre connexion, importez votre fichier de clés.",
+    "Ce message ne peut pas être déchiffré : cet appareil n’en a pas la clé. Seules les sessions que l’expéditeur connaissait en l’écrivant la reçoivent, donc pas une session plus récente ou ouverte pendant une coupure. Importez le fichier de clés d’une autre session, ou demandez à l’expéditeur de le réécrire.",
   messageUndecryptable:
     "Ce message ne peut pas être déchiffré : il est endommagé ou falsifié. Demandez à son auteur de le renvoyer.",
   editUndecryptable: "Ce texte est périmé. Sa dernière modification ne peut pas être déchiffrée.",
@@ -382,6 +382,7 @@ export const FRENCH = {
     "Personne d’autre ne peut encore le déchiffrer. L’autre personne doit ouvrir Weft, et ses clés doivent parvenir à votre serveur. Cette page l’enverra alors, si elle est ouverte.",
   recipientsLoggedOut: "Illisible pour {users} sans les clés d’une session qui a pris fin",
   recipientsLackKeys: "Illisible pour {users} : aucune clé de chiffrement lors de l’envoi",
+  recipientsCameLater: "Illisible pour {users} : hors de la discussion lors de sa rédaction",
   keysUnreachable:
     "Le serveur de {user} est injoignable, et le vôtre n’a aucune de ses clés. Réessayez au retour de la liaison.",
   encryptionFailed:

@@ -66,7 +66,8 @@ function confirmLogout() {
   const hasDraft = listValues("draft").length > 0 || [...store.rooms.values()].some((room) => room.draftText);
   const hasUnsentMessage = store.uploads.items.length > 0 || store.outbox.messages.some(({ eventId }) => !eventId);
   const losesText = hasDraft || hasUnsentMessage || store.recording;
-  const losesKeys = hasAnyKeyStore() && (store.hasEncryptedRoom() || !store.hasSynced);
+  // Beyond a split, anyone may have started an encrypted chat with these keys.
+  const losesKeys = hasAnyKeyStore();
   if (!losesText && !losesKeys) return logOut();
   return showConfirmation({
     question: getText(losesText ? "confirmLogout" : "confirmKeyDeletion"),

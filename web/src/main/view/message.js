@@ -5,6 +5,7 @@
 /** @import { Room } from "../model/room.js" */
 
 import { redactEvent } from "../model/actions.js";
+import { LATER_USERS_PROPERTY } from "../model/addressees.js";
 import { ApiError } from "../model/api.js";
 import { findFileSource } from "../model/downloads.js";
 import { isEditable, startEdit, startReply } from "../model/draft-relation.js";
@@ -113,7 +114,8 @@ function Message(props) {
           h(Button, { label: "acknowledgements", action: () => showAcknowledgements(room, event.event_id) }),
         props.isUnencrypted && renderLabel("warning", getText("notEncrypted")),
         renderHolders(event, props),
-        isOwn && renderKeylessUsers(event),
+        isOwn && renderExcludedUsers(event.content[KEYLESS_USERS_PROPERTY], "recipientsLackKeys"),
+        isOwn && renderExcludedUsers(event.content[LATER_USERS_PROPERTY], "recipientsCameLater"),
         props.loggedOutUsers && renderLabel("error", getText("recipientsLoggedOut", { users: props.loggedOutUsers })),
         props.readerCount ? renderReaderButton(room, event, props.readerCount) : null,
         h(
@@ -214,10 +216,13 @@ function renderHolders(event, { holderCount, isLowerBound, serverCount: count = 
   );
 }
 
-/** @param {MatrixEvent} event */
-function renderKeylessUsers({ content }) {
-  const users = [content[KEYLESS_USERS_PROPERTY]].flat().map(toText).join(getText("listSeparator"));
-  return users && renderLabel("error", getText("recipientsLackKeys", { users }));
+/**
+ * @param {unknown} userIds of the members who cannot decrypt a message
+ * @param {"recipientsLackKeys" | "recipientsCameLater"} textKey
+ */
+function renderExcludedUsers(userIds, textKey) {
+  const users = [userIds].flat().map(toText).join(getText("listSeparator"));
+  return users && renderLabel("error", getText(textKey, { users }));
 }
 
 /**

@@ -1,8 +1,10 @@
 package org.dunmore.weft.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
@@ -43,6 +45,24 @@ class LoginTest {
         server.getAnonymousUser().post("/login", "{'type':'m.login.token'}").assertError(400, "M_UNKNOWN");
         server.getAnonymousUser().get("/account/whoami").assertError(401, "M_MISSING_TOKEN");
         server.getAnonymousUser().get("/account/whoami?access_token=x").assertError(401, "M_UNKNOWN_TOKEN");
+    }
+
+    @Test
+    void logoutTokenEndsItsLoginAndAuthenticatesNothing() {
+        String path = "/_weft/client/v1/logout";
+        User first = logIn();
+        User second = logIn();
+        String token = first.get(path).getString("logout_token");
+        User anonymous = server.getAnonymousUser();
+        anonymous
+                .get("/account/whoami?access_token=" + URLEncoder.encode(token, UTF_8))
+                .assertError(401, "M_UNKNOWN_TOKEN");
+        anonymous.post(path, "{'logout_token':'other'}").assertError(401, "M_UNKNOWN_TOKEN");
+
+        anonymous.post(path, "{'logout_token':'" + token + "'}").assertOk();
+
+        first.get("/account/whoami").assertError(401, "M_UNKNOWN_TOKEN");
+        second.get("/account/whoami").assertOk();
     }
 
     @Test

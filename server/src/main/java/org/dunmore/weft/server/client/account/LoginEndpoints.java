@@ -87,15 +87,35 @@ public final class LoginEndpoints {
                                         ? Map.of("org.dunmore.weft.temporary_password", BooleanNode.TRUE)
                                         : Map.of())));
         routes.addAsyncWriteRoute("POST", "/account/password", this::changePassword);
-        routes.addLoginRoute("POST", "/logout", (_, session) -> {
-            devices.deleteDevice(session.userId(), session.requireDevice().deviceId());
-            return Response.EMPTY_OBJECT;
-        });
+        routes.addLoginRoute("POST", "/logout", (_, session) -> logOut(session));
+        addLogoutTokenRoutes(routes);
         routes.addRoute("POST", "/logout/all", (_, session) -> {
             devices.deleteAllDevices(session.requireDevice().userId());
             return Response.EMPTY_OBJECT;
         });
         addDeviceRoutes(routes);
+    }
+
+    /**
+     * A logout token is the hash of an access token. It can only end its login, so a client that logs out without a
+     * connection can delete the access token at once, and end the login later.
+     */
+    private void addLogoutTokenRoutes(SessionRouter routes) {
+        String path = "/_weft/client/v1/logout";
+        routes.getRouter().addRoute("GET", path, request -> {
+            Session session = routes.authenticateRequest(request).requireDevice();
+            return Response.fromJson(Map.of("logout_token", session.tokenHash()));
+        });
+        routes.getRouter().addRoute("POST", path, request -> {
+            String token = JsonFields.parseBody(request).getString("logout_token");
+            return logOut(
+                    devices.getLoginSession(JsonFields.requireMaxBytes("logout_token", token, Identifiers.MAX_BYTES)));
+        });
+    }
+
+    private Response logOut(Session session) {
+        devices.deleteDevice(session.userId(), session.requireDevice().deviceId());
+        return Response.EMPTY_OBJECT;
     }
 
     private void addDeviceRoutes(SessionRouter routes) {
