@@ -128,6 +128,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [encryption-across-splits](encryption-across-splits.md): Replicated keys, so that encryption works in a split.
 - [keys-after-data-loss](keys-after-data-loss.md): Room keys and devices after a wipe or a rollback.
 - [reports](reports.md): Status reports and user lists from all servers.
+- [seen-messages](seen-messages.md): "Read by" for messages beyond a receipt.
+- [addressees-and-logouts](addressees-and-logouts.md): Who gets the key of a waiting message, and logouts without a connection.
 - [web-client](web-client.md): One store, and the server's order.
 - [web-client-conversations](web-client-conversations.md): Showing other clients' edits, replies and reactions truthfully.
 - [web-client-encryption](web-client-encryption.md): Olm and Megolm in several tabs over plain HTTP, and encrypted attachments.

@@ -81,6 +81,7 @@ def call_event_routes(call: CallRoute, values: Json) -> None:
         call(f"GET {WEFT}{ROOM}/{path}")
     for path in ("late_times", "readers"):
         call(f"GET {WEFT}{ROOM}/{path}", query="indexes=1")
+    call(f"POST {WEFT}{ROOM}/seen", {"event_ids": [values["eventId"]]})
     call(f"GET {WEFT}/badges", query=f"rooms={values['roomId']}")
     call("POST /search", {"search_categories": {"room_events": {"search_term": "routes"}}})
     call(f"POST {SLIDING_PATH}", {"lists": {"all": {"timeline_limit": 1, "required_state": []}}})
@@ -197,6 +198,8 @@ def call_account_routes(call: CallRoute, values: Json) -> None:
     call("DELETE /devices/{deviceId}", {"auth": login}, deviceId="SECOND")
     call("POST /delete_devices", {"auth": login, "devices": ["SECOND"]})
     call("POST /logout", {}, token=call("POST /login", login).get("access_token"))
+    logout_body = call(f"GET {WEFT}/logout", token=call("POST /login", login).get("access_token"))
+    call(f"POST {WEFT}/logout", logout_body)
     call("POST /account/password", {"auth": login, "new_password": PASSWORD + "2"})
     call("POST /logout/all", {})
 

@@ -237,7 +237,70 @@ test("a refused receipt blocks no later one, and makes no skipped message read",
   await clickButton(page, "Mark read");
   await waitUntil("a receipt is refused", () => refusedUrls.size > 0);
   await page.getByText("Mark read").waitFor();
-  assert.deepEqual(await writer.fetchReaderCounts(roomId), Array(12).fill(0));
+  await waitUntil("the last message is read", async () => (await writer.fetchReaderCounts(roomId))[11] === 1);
+  assert.match((await writer.fetchReaderCounts(roomId)).join(""), /^0{4,}1{3,}$/);
   await scrollThrough(page, "#timeline-scroller", -1);
   await waitForReaderCounts(writer, roomId, Array(12).fill(1));
+});
+
+test("a message is read only when its start and its end have been on the screen", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Warnings", reader);
+  await writer.sendText(roomId, `Do not drink the water.${"\nDetails follow.".repeat(40)}`);
+  await writer.sendText(roomId, "Good night");
+  const page = await pages.openRoom(reader, "Warnings");
+  await waitForReaderCounts(writer, roomId, [0, 1]);
+  await page.getByText("↑ 1 unread message").click();
+  await waitForReaderCounts(writer, roomId, [1, 1]);
+  await waitForBadge(page, "");
+});
+
+test("a photo is read only when its preview has loaded", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Maps", reader);
+  const page = await pages.openRoom(reader, "Maps");
+  await page.route("**/media/**", (route) => route.fulfill({ status: 404, json: {} }));
+  const url = await writer.uploadMedia(await drawPhoto(page, 200, 100));
+  await writer.sendContent(roomId, { msgtype: "m.image", body: "map.jpg", url, info: { thumbnail_url: url } });
+  await page.getByText("No preview").waitFor();
+  await waitForReceiptDelay(page);
+  assert.deepEqual(await writer.fetchReaderCounts(roomId), [0]);
+  await page.getByText("Mark read").waitFor();
+  await page.unrouteAll();
+  await page.reload();
+  await waitForReaderCounts(writer, roomId, [1]);
+});
+
+test("seen messages are read on both servers while older ones are unread, and after they were skipped", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 1);
+  const roomId = await writer.createRoom("Backlog", reader);
+  await writer.sendNumbered(roomId, "order", 15);
+  await waitUntil("all have arrived", async () => (await reader.readBodies(roomId)).length === 15);
+  const page = await pages.openRoom(reader, "Backlog");
+  for (const user of [writer, reader]) {
+    await waitUntil("the last message is read", async () => (await user.fetchReaderCounts(roomId))[14] === 1);
+    assert.match((await user.fetchReaderCounts(roomId)).join(""), /^0{7,}1{3,}$/);
+  }
+  await waitForBadge(page, "15");
+
+  await clickButton(page, "Mark read");
+  await waitForBadge(page, "");
+  await page.reload();
+  await waitUntilOnScreen(page, "order 15.");
+  await scrollThrough(page, "#timeline-scroller", -1);
+  for (const user of [writer, reader]) await waitForReaderCounts(user, roomId, Array(15).fill(1));
+});
+
+test("a message that a search result opens in the middle of a backlog is read", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 1);
+  const roomId = await writer.createRoom("Middle", reader);
+  await writer.sendNumbered(roomId, "before", 20);
+  await writer.sendText(roomId, "Close the well");
+  await writer.sendNumbered(roomId, "after", 20);
+  await waitUntil("all have arrived", async () => (await reader.readBodies(roomId)).length === 41);
+  const page = await pages.logInUser(reader);
+  await searchText(page, "well");
+  await clickButton(page, "Open");
+  await waitUntil("the result is read", async () => (await writer.fetchReaderCounts(roomId))[20] === 1);
+  assert.deepEqual((await writer.fetchReaderCounts(roomId)).slice(0, 12), Array(12).fill(0));
 });

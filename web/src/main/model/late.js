@@ -23,6 +23,8 @@ export class LateMessages {
   pageTokens = [];
   /** @type {string[]} the entries of `page` that are on the screen */
   visibleIds = [];
+  /** @type {Map<string, import("./seen.js").ContentBounds>} of the rows on the screen, by event ID */
+  contentBounds = new Map();
   /** Whether `page` was discarded, and is to be loaded again for use without a connection. */
   isDiscarded = false;
   /** Whether the sync has skipped events since `page` was requested. */

@@ -10,6 +10,7 @@ import { RoomNetwork } from "./network.js";
 import { Reactions } from "./reactions.js";
 import { Readers } from "./readers.js";
 import { RoomState } from "./room-state.js";
+import { SeenMessages } from "./seen.js";
 import { ownUserId, readValue, writeValue } from "./storage.js";
 import { RelationTargets } from "./targets.js";
 import { Task } from "./task.js";
@@ -29,6 +30,8 @@ export class Room {
   timeline = new Timeline(this);
   /** @type {UnreadTracker} */
   unread = new UnreadTracker(this);
+  /** @type {SeenMessages} */
+  seen = new SeenMessages(this);
   /** @type {LateMessages} */
   late = new LateMessages(this);
   /** @type {RoomNetwork} */

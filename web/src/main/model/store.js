@@ -158,7 +158,10 @@ class Store {
     this.outbox.startRequests((message) => this.uploads.isDelaying(message));
     if (this.hasSynced) this.urgent.startRequests();
     this.search?.startRequest();
-    for (const room of this.rooms.values()) room.unread.sendPendingReceipt();
+    for (const room of this.rooms.values()) {
+      room.unread.sendPendingReceipt();
+      room.seen.sendPendingReports();
+    }
     const room = this.getOpenRoom();
     this.#discardUncheckedTexts();
     if (!document.hidden && this.hasSynced && !this.sync.failure) this.badges.startRequest(room?.id);
@@ -173,12 +176,12 @@ class Store {
     if (room.section !== "join") return room.moderation.startBanRequest();
     room.network.startRequests();
     if (!isRoomCovered && ["chat", "late"].includes(this.panel)) {
-      const { visibleIds } = this.panel === "late" ? room.late : room.timeline;
+      const { visibleIds, contentBounds } = this.panel === "late" ? room.late : room.timeline;
       // The row of an edit has no text while its original is loading.
       const events = this.#listVisibleEvents(room, shownEvents, visibleIds).filter(
         (event) => !isEdit(event) || !getTargetId(event) || room.targets.findTarget(getTargetId(event)) !== undefined,
       );
-      room.unread.recordViewport(events, this.panel === "chat");
+      room.unread.recordViewport(events, room.seen.recordViewport(events, contentBounds), this.panel === "chat");
     }
     if (this.panel === "chat") {
       room.late.startLabelRequest();
@@ -189,7 +192,8 @@ class Store {
       room.moderation.startTargetRequest();
       room.moderation.startLineageRequest();
     }
-    if (this.panel === "people") room.startMembersRequest();
+    // The addressees of a message that is written without a connection are the members that the page knows.
+    if (this.panel === "people" || room.isEncrypted()) room.startMembersRequest();
     // The list is also loaded in advance, once the room is idle, so that it can be read without a connection.
     const isIdle = room.timeline.isCurrent() && room.network.status?.pending_event_count === 0;
     if (this.panel === "late" || isIdle) room.late.startListRequest(this.panel === "late");

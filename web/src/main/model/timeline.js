@@ -41,6 +41,8 @@ export class Timeline {
   edges = { b: {}, f: null };
   /** @type {string[]} */
   visibleIds = [];
+  /** @type {Map<string, import("./seen.js").ContentBounds>} of the rows on the screen, by event ID */
+  contentBounds = new Map();
   /** @type {string | undefined} the event to show next; empty for the newest */
   jumpTarget;
   /** Whether the sync has skipped events since the window was loaded. Their redactions may remove any of its texts. */

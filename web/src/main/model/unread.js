@@ -23,7 +23,7 @@ export class UnreadTracker {
   lastArrival = { eventId: "", index: -1 };
   /** The message above which the timeline shows its "new messages" line. */
   dividerId = "";
-  /** Whether the first unread message is on the screen, but cannot be decrypted. */
+  /** Whether the first unread message is on the screen, but cannot be decrypted or lacks its preview. */
   isBlocked = false;
   /** @type {MatrixEvent[]} the first unread messages, in history order */
   #messages = [];
@@ -104,16 +104,17 @@ export class UnreadTracker {
   /**
    * Call it while the user can see the timeline or the list of late messages.
    * @param {MatrixEvent[]} visibleEvents in their decrypted form
+   * @param {MatrixEvent[]} seenEvents those that the user has seen whole
    * @param {boolean} isTimeline
    */
-  recordViewport(visibleEvents, isTimeline) {
-    const { timeline } = this.#room;
-    this.#recordSeenEvents(visibleEvents);
+  recordViewport(visibleEvents, seenEvents, isTimeline) {
+    const { timeline, seen } = this.#room;
+    this.#recordSeenEvents(seenEvents);
     if (isTimeline) this.#hasCaughtUp ||= this.count === 0;
     this.#listTask.startIfStale(() => this.#loadMessages());
     const firstUnseen = this.#messages.find((event) => !this.#isSeen(event));
     this.isBlocked = visibleEvents.some(
-      (event) => event.event_id === firstUnseen?.event_id && event.decryptionState !== "pending",
+      (event) => event.event_id === firstUnseen?.event_id && seen.isUnavailable(event),
     );
     if (this.count + this.#messages.length === 0 || this.#readIndex >= this.lastArrival.index) return;
     if (!this.#listTask.isCurrent() || (isTimeline && !timeline.isCurrent())) return;
@@ -127,6 +128,7 @@ export class UnreadTracker {
     const isLong = !this.#hasAllMessages || this.#messages.length > MAX_TRACKED_MESSAGES;
     const hasSeenBothEnds = isLong && isAtEnd && (!first || first !== firstUnseen);
     if (!firstUnseen && this.#hasAllMessages) {
+      seen.cancelReports(this.#messages);
       this.#queueReceipt("m.read", this.lastArrival);
     } else if (!firstUnseen && this.#seenEventsById.size >= this.#listLimit && this.#hasSeenCount()) {
       // Push rules can lower the count, so only a longer list shows whether all messages were on the screen.
@@ -170,7 +172,7 @@ export class UnreadTracker {
 
   /** @param {MatrixEvent[]} events */
   #recordSeenEvents(events) {
-    for (const event of events.filter(isReadable)) {
+    for (const event of events) {
       if (event.sender === ownUserId || getArrivalIndex(event) <= this.#readIndex || this.#isSeen(event)) continue;
       this.#seenEventsById.set(event.event_id, event);
       notifyChange();

@@ -5,7 +5,7 @@ import { getText } from "../text/translate.js";
 import { Button } from "./controls.js";
 import { renderMessage } from "./message.js";
 import { h, useLayoutEffect, useRef } from "./preact.js";
-import { listVisibleRows } from "./scroller.js";
+import { listVisibleRows, measureContents } from "./scroller.js";
 
 /** @param {{room: Room}} props */
 export function LatePanel({ room }) {
@@ -17,6 +17,7 @@ export function LatePanel({ room }) {
   const element = useRef(/** @type {HTMLElement | null} */ (null));
   useLayoutEffect(() => {
     late.visibleIds = element.current ? listVisibleRows(element.current).map((row) => row.eventId) : [];
+    if (element.current) late.contentBounds = measureContents(element.current, late.visibleIds);
   });
   return h(
     "section",

@@ -1,3 +1,4 @@
+/** @import { ContentBounds, Side } from "../model/seen.js" */
 /** @import { Timeline } from "../model/timeline.js" */
 import { notifyChange } from "../model/changes.js";
 import { Component, createRef, h } from "./preact.js";
@@ -5,10 +6,13 @@ import { Component, createRef, h } from "./preact.js";
 /** Absorbs the rounding of scroll positions on zoomed screens. */
 const END_TOLERANCE_PIXELS = 2;
 const MIN_VISIBLE_PIXELS = 40;
+/** The space between a line of text and its box. */
+const LEADING_PIXELS = 3;
+const CONTENT_SELECTOR = ":scope > :not(.sender, .quotation:not(.whole), .reactions, footer)";
 
 /**
  * Keeps the scroll position and `timeline.anchor` equal, so that the rows on the screen stay in place when others are
- * added or dropped. It also sets `timeline.visibleIds`. Rows have the attribute `data-event-id`.
+ * added or dropped. It also sets `timeline.visibleIds` and `contentBounds`. Rows have the attribute `data-event-id`.
  * @extends {Component<{timeline: Timeline}>}
  */
 export class Scroller extends Component {
@@ -39,6 +43,7 @@ export class Scroller extends Component {
     const visibleIds = listVisibleRows(this.#getElement()).map((row) => row.eventId);
     if (visibleIds[0] !== timeline.visibleIds[0]) notifyChange();
     timeline.visibleIds = visibleIds;
+    timeline.contentBounds = measureContents(this.#getElement(), visibleIds);
   }
 
   render() {
@@ -90,6 +95,33 @@ export function listVisibleRows(element) {
     const visibleHeight = Math.min(element.clientHeight, offsetPixels + height) - Math.max(0, offsetPixels);
     return visibleHeight >= Math.min(height - 1, MIN_VISIBLE_PIXELS);
   });
+}
+
+/**
+ * @param {HTMLElement} element a scrolling element whose rows have the attribute `data-event-id`
+ * @param {string[]} eventIds the rows to measure
+ */
+export function measureContents(element, eventIds) {
+  const viewportTop = element.getBoundingClientRect().top;
+  /** @type {(pixels: number) => Side} */
+  const getSide = (pixels) =>
+    pixels < viewportTop ? "above" : pixels > viewportTop + element.clientHeight ? "below" : "inside";
+  /** @type {Map<string, ContentBounds>} */
+  const boundsByEventId = new Map();
+  for (const row of element.querySelectorAll("[data-event-id]")) {
+    const eventId = row.getAttribute("data-event-id") ?? "";
+    if (!eventIds.includes(eventId)) continue;
+    const parts = [...row.querySelectorAll(CONTENT_SELECTOR)];
+    const preview = row.querySelector(".preview");
+    boundsByEventId.set(eventId, {
+      start: getSide((parts[0] ?? row).getBoundingClientRect().top + LEADING_PIXELS),
+      end: getSide((parts.at(-1) ?? row).getBoundingClientRect().bottom - LEADING_PIXELS),
+      // A link to the whole file appears once the user has opened that.
+      lacksPreview:
+        preview !== null && !preview.querySelector("img")?.naturalWidth && !row.querySelector("a[download]"),
+    });
+  }
+  return boundsByEventId;
 }
 
 /** @param {HTMLElement} element */

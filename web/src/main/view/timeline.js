@@ -85,10 +85,10 @@ function needsRow({ reactionTargetId, eventId, isHidden }) {
  * Points to the first unread message that is out of sight, and to the newest message.
  * @param {Room} room
  */
-function renderCues({ timeline, unread, section }) {
+function renderCues({ timeline, unread, seen, section }) {
   const target = section === "join" ? unread.findFirstUnseen() : undefined;
   const count = section === "join" ? unread.countUnseen() : 0;
-  const isAbove = target !== undefined && timeline.isAboveViewport(target);
+  const isAbove = target !== undefined && (timeline.isAboveViewport(target) || seen.hasUnseenPartAbove(target));
   /**
    * @param {string} eventId
    * @param {string} text

@@ -40,6 +40,7 @@ public interface Protocol {
             CiphertextCodec.FEATURE,
             LinkMessage.FEATURE,
             ReceiptMessage.FEATURE,
+            ReceiptMessage.SEEN_FEATURE,
             MediaMessage.PathQuery.FEATURE,
             ReportMessage.FEATURE,
             ProofListRequest.FEATURE,

@@ -50,7 +50,7 @@ final class ReceiptChannel {
     }
 
     void queueReceipt(String subject) {
-        if (queuedSubjects.size() < Inventory.MAX_ENTRIES) {
+        if (queuedSubjects.size() < Inventory.MAX_ENTRIES && carriesSubject(subject)) {
             queuedSubjects.add(subject);
         }
     }
@@ -122,14 +122,25 @@ final class ReceiptChannel {
         }
         isDigestQueued = false;
         long previousDigest = sentDigest;
-        sentDigest = computeDigest(store.loadReceipts(room));
+        sentDigest = computeDigest(loadReceipts());
         return sentDigest == previousDigest ? null : new Digest(sentDigest);
+    }
+
+    /** Returns the valid receipts of the room that the peer's release can store. */
+    List<ReadReceipt> loadReceipts() {
+        return store.loadReceipts(room).stream()
+                .filter(receipt -> carriesSubject(receipt.subject()))
+                .toList();
+    }
+
+    private boolean carriesSubject(String subject) {
+        return !ReadReceipt.isSeenSubject(subject) || connection.hasFeature(ReceiptMessage.SEEN_FEATURE);
     }
 
     private Inventory createInventory(int salt) {
         return new Inventory(
                 salt,
-                store.loadReceipts(room).stream()
+                loadReceipts().stream()
                         .limit(Inventory.MAX_ENTRIES)
                         .map(receipt -> new Inventory.Entry((int) hashSubject(receipt, salt), receipt.version()))
                         .toList());

@@ -127,6 +127,13 @@ public final class ReceiptExchange implements ReceiptGate {
     }
 
     @Override
+    public List<ReadReceipt> listSeenRecords(Room room) {
+        return store.readReceipts(room).stream()
+                .filter(receipt -> ReadReceipt.isSeenSubject(receipt.subject()))
+                .toList();
+    }
+
+    @Override
     public void setListener(BiConsumer<Room, String> newListener) {
         listener = newListener;
     }
@@ -172,7 +179,7 @@ public final class ReceiptExchange implements ReceiptGate {
     }
 
     private long applyMessage(ReceiptChannel channel, ReceiptMessage body) {
-        List<ReadReceipt> receipts = body instanceof Batch ? List.of() : store.loadReceipts(channel.room);
+        List<ReadReceipt> receipts = body instanceof Batch ? List.of() : channel.loadReceipts();
         long cost = (long) ROW_COST * receipts.size();
         switch (body) {
             case Digest digest -> channel.handleDigest(digest, receipts);

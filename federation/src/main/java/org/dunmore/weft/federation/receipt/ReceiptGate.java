@@ -23,6 +23,9 @@ public interface ReceiptGate {
     @Nullable
     ReadReceipt findReceipt(Room room, String subject);
 
+    /** Returns the receipts whose subject {@link ReadReceipt#isSeenSubject}, also those of former members. */
+    List<ReadReceipt> listSeenRecords(Room room);
+
     /** Sets the callback for the subject of each receipt that a peer delivers. After a restore that can be a local user. */
     void setListener(BiConsumer<Room, String> listener);
 }

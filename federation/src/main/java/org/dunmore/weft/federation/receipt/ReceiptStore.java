@@ -121,7 +121,7 @@ final class ReceiptStore {
 
     private boolean hasKnownSubject(Room room, ReadReceipt receipt, boolean namesReaders) {
         boolean isJoined = namesReaders
-                ? room.getCurrentState().getMembership(receipt.subject()) == Membership.JOIN
+                ? room.getCurrentState().getMembership(receipt.getReaderName()) == Membership.JOIN
                 : room.getServers().isJoined(receipt.subject());
         ServerCertificate certificate = isJoined ? directory.findCertificate(receipt.getServerName()) : null;
         return certificate != null

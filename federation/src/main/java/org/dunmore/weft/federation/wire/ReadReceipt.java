@@ -15,13 +15,14 @@ import org.dunmore.weft.core.event.RoomId;
 /**
  * A server's statement of what one of its users has read in a room, or how many of them have read what.
  *
- * @param subject a user ID, or the server's own name for counts
+ * @param subject a user ID, the server's own name for counts, or the result of {@link #getSeenSubject}
  * @param generation that of the signing key
  * @param version a higher one replaces a lower; at least the signer's wall-clock time in milliseconds
  */
 public record ReadReceipt(String subject, int generation, long version, List<ReadRange> ranges, byte[] signature) {
     public static final int MAX_RANGES = 4;
 
+    private static final String SEEN_PREFIX = "+";
     private static final byte[] SIGNATURE_CONTEXT = "weft read receipt v1\0".getBytes(UTF_8);
 
     /**
@@ -43,7 +44,7 @@ public record ReadReceipt(String subject, int generation, long version, List<Rea
 
     public static ReadReceipt read(ByteReader in) {
         return new ReadReceipt(
-                in.readString(Identifiers.MAX_BYTES, "subject length"),
+                in.readString(SEEN_PREFIX.length() + Identifiers.MAX_BYTES, "subject length"),
                 in.readVarint(),
                 in.readVarlong(),
                 in.readList(
@@ -64,9 +65,23 @@ public record ReadReceipt(String subject, int generation, long version, List<Rea
         return subject.startsWith("@");
     }
 
-    /** The subject must be a valid user ID or server name. */
+    /** Returns the subject of the record of what {@code userId} has seen outside their receipt (docs/spec/receipts.md). */
+    public static String getSeenSubject(String userId) {
+        return SEEN_PREFIX + userId;
+    }
+
+    public static boolean isSeenSubject(String subject) {
+        return subject.startsWith(SEEN_PREFIX + "@");
+    }
+
+    /** Returns the user ID or the server name in the subject. */
+    public String getReaderName() {
+        return isSeenSubject(subject) ? subject.substring(SEEN_PREFIX.length()) : subject;
+    }
+
+    /** {@link #getReaderName} must be a valid user ID or server name. */
     public String getServerName() {
-        return namesUser() ? Identifiers.getServerName(subject) : subject;
+        return namesUser() || isSeenSubject(subject) ? Identifiers.getServerName(getReaderName()) : subject;
     }
 
     public boolean isSignedBy(ServerKey key, RoomId roomId) {

@@ -6,6 +6,9 @@ import java.util.List;
 public sealed interface ReceiptMessage {
     String FEATURE = "receipts";
 
+    /** A peer with this feature also exchanges the subjects of {@link ReadReceipt#getSeenSubject}. */
+    String SEEN_FEATURE = "seen";
+
     /** A hash of the subjects and versions of all the sender's receipts of the room; 0 for none. */
     record Digest(long hash) implements ReceiptMessage {}
 

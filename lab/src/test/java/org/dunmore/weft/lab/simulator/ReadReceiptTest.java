@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.receipt.ReceiptGate;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.ReadReceipt;
@@ -81,6 +82,44 @@ class ReadReceiptTest {
         fixture.awaitConvergence(0, 1);
 
         awaitReceipt(fixture, 1 - wipedIndex, eventId, wipedIndex);
+    }
+
+    @Test
+    void seenRecordCrossesASplitAndGoesOnlyToServersWithItsFeature() {
+        Fixture.rewriteMessages(
+                simulation.getServer(2),
+                message -> message instanceof Message.Hello hello
+                        ? new Message.Hello(
+                                hello.features().stream()
+                                        .filter(name -> !name.equals(ReceiptMessage.SEEN_FEATURE))
+                                        .toList(),
+                                hello.siteName(),
+                                hello.run(),
+                                hello.release())
+                        : message);
+        Fixture fixture = Fixture.createFixture(simulation, 3);
+        fixture.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(1, 2));
+        EventId eventId = readNewMessage(fixture, 0);
+        String subject = ReadReceipt.getSeenSubject(fixture.getUser(0).id());
+        ReceiptGate gate = fixture.getServer(0).getNode().getReceipts();
+        fixture.getServer(0)
+                .getProcess()
+                .runTask(() -> gate.publishReceipt(fixture.getRoom(0), subject, createRanges(eventId)));
+
+        fixture.getNetwork().healNetwork();
+        awaitReceipt(fixture, 0, eventId, 1, 2);
+        simulation.runFor(300_000);
+
+        assertThat(IntStream.range(0, 3)
+                        .map(index -> fixture.getServer(index)
+                                .getNode()
+                                .getReceipts()
+                                .listSeenRecords(fixture.getRoom(index))
+                                .size()))
+                .containsExactly(1, 1, 0);
+        countReceiptBytes(simulation.getServers());
+        simulation.runFor(3_600_000);
+        assertThat(receiptByteCount).isZero();
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -365,6 +366,69 @@ class RemoteReceiptTest extends FederationFixture {
         readMainTimelineAndLaterMessage(mainId);
 
         assertThat(countReaders(replyId)).isZero();
+    }
+
+    @Test
+    void seenMessagesHaveAReaderAndStayUnread() throws Exception {
+        List<String> eventIds = sendOrders(6);
+
+        reportSeenEvents(List.of(eventIds.get(1), eventIds.get(3), eventIds.get(5), "$" + "A".repeat(43)));
+        reportSeenEvents(List.of(eventIds.get(4)));
+
+        waitUntil(() -> countReaders(eventIds.get(4)) == 1);
+        assertThat(eventIds.stream().map(this::countReaders)).containsExactly(0, 1, 0, 1, 1, 1);
+        JsonNode room = bob.get("/sync").at("/rooms/join/" + roomId);
+        assertThat(room.at("/unread_notifications/notification_count").asInt()).isEqualTo(6);
+        assertThat(room.at("/ephemeral/events")).isEmpty();
+    }
+
+    @Test
+    void seenRecordKeepsTheEightRunsThatWereLastOrAreLatest() throws Exception {
+        List<String> eventIds = sendOrders(20);
+        reportSeenEvents(IntStream.range(1, 10)
+                .mapToObj(index -> eventIds.get(2 * index))
+                .toList());
+
+        reportSeenEvents(List.of(eventIds.getFirst()));
+
+        waitUntil(() -> countReaders(eventIds.getFirst()) == 1);
+        assertThat(IntStream.range(0, 20).filter(index -> countReaders(eventIds.get(index)) == 1))
+                .containsExactly(0, 6, 8, 10, 12, 14, 16, 18);
+    }
+
+    /** North's log has its own message between the two that south has seen. */
+    @Test
+    void seenRunOmitsAConcurrentMessage() throws Exception {
+        JsonClient dave = federation.registerUser("south", "dave");
+        TrainingRun.joinRoom(dave, roomId, "north");
+        String commonId = sendOrders(1).getFirst();
+        federation.stopServer("south");
+        String northId = sendMessage(carol, Map.of("body", "north"));
+        federation.stopServer("north");
+        federation.startServer("south");
+        String southId = sendMessage(dave, Map.of("body", "south"));
+        reportSeenEvents(List.of(commonId, southId));
+        federation.startServer("north");
+        awaitEqualRooms();
+
+        waitUntil(() -> countReaders(southId) == 1);
+        assertThat(Stream.of(commonId, northId).map(this::countReaders)).containsExactly(1, 0);
+    }
+
+    /** Returns the IDs of {@code count} messages of carol, once south has them. */
+    private List<String> sendOrders(int count) throws Exception {
+        List<String> eventIds = IntStream.range(0, count)
+                .mapToObj(index -> sendMessage(carol, Map.of("body", "order" + index)))
+                .toList();
+        awaitEqualRooms();
+        return eventIds;
+    }
+
+    private void reportSeenEvents(List<String> eventIds) {
+        InetSocketAddress address =
+                ServerConfig.load(federation.getConfigFile("south")).client().listen();
+        JsonClient.forAddress(address, "/_weft/client/v1", bob.token())
+                .post("/rooms/" + roomId + "/seen", Map.of("event_ids", eventIds));
     }
 
     /** Sends an app's receipt for {@code mainId}, and then the web client's for a new message. */

@@ -221,6 +221,11 @@ final class FakeGateway implements RoomGateway {
             }
 
             @Override
+            public List<ReadReceipt> listSeenRecords(Room room) {
+                return List.of();
+            }
+
+            @Override
             public void setListener(BiConsumer<Room, String> listener) {
                 receiptListener = listener;
             }

@@ -45,8 +45,11 @@ final class ReceiptImporter {
 
     void startImports() {
         context.gateway().getReceipts().setListener((room, subject) -> {
-            context.store().put(createKey(Table.UNAPPLIED_RECEIPTS, room, subject), new byte[0]);
-            queueSubject(room.getNumber(), subject, 0);
+            // A seen record is read in its signed form.
+            if (!ReadReceipt.isSeenSubject(subject)) {
+                context.store().put(createKey(Table.UNAPPLIED_RECEIPTS, room, subject), new byte[0]);
+                queueSubject(room.getNumber(), subject, 0);
+            }
         });
         context.feed().addBatchListener(room -> {
             Set<String> subjects = waitingSubjects.remove(room.getNumber());

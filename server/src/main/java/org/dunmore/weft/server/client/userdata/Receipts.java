@@ -79,6 +79,7 @@ public final class Receipts {
     private final ReceiptPublisher publisher;
     private final ReceiptImporter importer;
     private final ReadGaps gaps;
+    private final ReceiptGate gate;
     private final Map<RoomId, RoomReceipts> receiptsByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     public Receipts(
@@ -100,6 +101,7 @@ public final class Receipts {
         storedReceipts = new JsonTable(context.store(), Table.RECEIPTS);
         serverName = context.serverName();
         gaps = new ReadGaps(store);
+        gate = context.gateway().getReceipts();
         publisher = new ReceiptPublisher(context, this, gaps, views);
         importer = new ReceiptImporter(context, this, gaps);
         importer.startImports();
@@ -134,6 +136,13 @@ public final class Receipts {
     public void addRoutes(SessionRouter routes) {
         routes.addWriteRoute("POST", "/rooms/{roomId}/receipt/{receiptType}/{eventId}", this::postReceipt);
         routes.addWriteRoute("POST", "/rooms/{roomId}/read_markers", this::postReadMarkers);
+        SeenEndpoint seenEndpoint = new SeenEndpoint(gate, this, views);
+        routes.getRouter().addRoute("POST", "/_weft/client/v1/rooms/{roomId}/seen", request -> {
+            Session session = routes.authenticateRequest(request);
+            routes.admitWrite(session);
+            Room room = rooms.getJoinedRoom(RoomAccess.parseRoomId(request), session.userId());
+            return seenEndpoint.postSeenEvents(request, room, session.userId());
+        });
     }
 
     /** Returns an {@code m.receipt} event of what {@code userId} may see after {@code sincePosition}, if anything. */
@@ -204,7 +213,8 @@ public final class Receipts {
                 views.apply(room),
                 this,
                 ReceiptGate.namesReaders(room) ? Map.of() : importer.loadCounts(room),
-                gaps.loadGaps(room));
+                gaps.loadGaps(room),
+                gate.listSeenRecords(room));
     }
 
     /** Returns the joined users who have a receipt of any type. */

@@ -1,0 +1,95 @@
+package org.dunmore.weft.server.client.userdata;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.receipt.ReceiptGate;
+import org.dunmore.weft.federation.wire.ReadReceipt;
+import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+
+/**
+ * Makes a user a reader of single messages that their receipt does not cover, and changes no unread count. The signed
+ * record is the only copy of that fact, on the user's server as on the others.
+ */
+final class SeenEndpoint {
+    private static final int MAX_EVENT_COUNT = 100;
+
+    private final ReceiptGate gate;
+    private final Receipts receipts;
+    private final Function<Room, RoomView> views;
+
+    SeenEndpoint(ReceiptGate gate, Receipts receipts, Function<Room, RoomView> views) {
+        this.gate = gate;
+        this.receipts = receipts;
+        this.views = views;
+    }
+
+    /** Ignores the events that the room lacks or hides from the user, and all events of a room without named readers. */
+    Response postSeenEvents(Request request, Room room, String userId) {
+        List<EventId> eventIds = parseEventIds(request);
+        if (!ReceiptGate.namesReaders(room)) {
+            return Response.EMPTY_OBJECT;
+        }
+        RoomView view = views.apply(room);
+        MessageReaders readers = receipts.loadReaders(room);
+        IntPredicate needsRun = position -> position >= 0
+                && SeenRun.isMessageFor(userId, room.getEvent(position))
+                && readers.isAddressee(userId, room.getEvent(position))
+                && !readers.hasReceipt(userId, room.getEvent(position));
+        List<SeenRun> oldRuns = readers.getRuns(userId);
+        Set<Integer> newPositions = eventIds.stream()
+                .map(room::findPosition)
+                .filter(position -> needsRun.test(position)
+                        && oldRuns.stream().noneMatch(run -> run.containsEvent(view, room.getEvent(position))))
+                .collect(Collectors.toSet());
+        if (!newPositions.isEmpty()) {
+            SortedSet<Integer> positions = new TreeSet<>(newPositions);
+            oldRuns.forEach(run ->
+                    run.streamMessagePositions(view, userId).filter(needsRun).forEach(positions::add));
+            gate.publishReceipt(
+                    room, ReadReceipt.getSeenSubject(userId), selectRanges(view, userId, positions, newPositions));
+        }
+        return Response.EMPTY_OBJECT;
+    }
+
+    /** Beyond {@link SeenRun#MAX_COUNT}, it prefers the runs with {@code newPositions}, and then the latest. */
+    private static List<ReadRange> selectRanges(
+            RoomView view, String userId, SortedSet<Integer> positions, Set<Integer> newPositions) {
+        Comparator<SeenRun> preference = Comparator.comparing((SeenRun run) -> newPositions.stream()
+                        .anyMatch(position -> position >= run.firstPosition() && position <= run.lastPosition()))
+                .thenComparingInt(SeenRun::lastPosition);
+        return SeenRun.encodeRuns(
+                view.getRoom(),
+                SeenRun.groupPositions(view, userId, positions).stream()
+                        .sorted(preference.reversed())
+                        .limit(SeenRun.MAX_COUNT)
+                        .toList());
+    }
+
+    private static List<EventId> parseEventIds(Request request) {
+        List<String> texts =
+                JsonFields.parseBody(request).requireProperty("event_ids").getStrings("event_ids");
+        if (texts.size() > MAX_EVENT_COUNT) {
+            throw MatrixException.createTooLargeError(
+                    "event_ids has " + texts.size() + " elements; the limit is " + MAX_EVENT_COUNT);
+        }
+        try {
+            return texts.stream().map(EventId::parse).toList();
+        } catch (MalformedDataException e) {
+            throw MatrixException.createInvalidParameterError("event_ids has an invalid element: " + e.getMessage());
+        }
+    }
+}
