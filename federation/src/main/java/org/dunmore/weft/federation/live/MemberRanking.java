@@ -1,7 +1,6 @@
 package org.dunmore.weft.federation.live;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PublishedSites;
 import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.wire.Descriptor;
 
@@ -32,27 +33,28 @@ public final class MemberRanking {
 
     private final boolean hasUnlabeledHub;
 
-    /** {@code knownServers} are all servers of the directory, whose labels give the sizes of the sites. */
-    public MemberRanking(RoomId roomId, Peer self, List<Peer> members, Collection<Peer> knownServers) {
-        Map<String, Integer> siteSizes = new HashMap<>();
-        knownServers.forEach(server -> siteSizes.merge(server.getPublishedSite(), 1, Integer::sum));
-        siteSizes.remove("");
-        hasUnlabeledHub = siteSizes.getOrDefault(Descriptor.UNLABELED_HUB, 0) >= SiteMap.MIN_LARGE_SITE_SIZE;
-        if (!hasUnlabeledHub) {
-            siteSizes.remove(Descriptor.UNLABELED_HUB);
-        }
+    /** The order depends on {@code sites} only through what {@link PublishedSites#getClassVersion} covers. */
+    public MemberRanking(RoomId roomId, Peer self, List<Peer> members, PublishedSites sites) {
+        int hubSize = sites.getSize(Descriptor.UNLABELED_HUB);
+        hasUnlabeledHub = hubSize >= SiteMap.MIN_LARGE_SITE_SIZE;
+        ToIntFunction<Peer> siteSizes =
+                peer -> !hasUnlabeledHub && peer.getPublishedSite().equals(Descriptor.UNLABELED_HUB)
+                        ? 0
+                        : sites.getSize(peer.getPublishedSite());
+        // Large sites usually have the wide links, and a site that ranks last can choose among the links to all others.
         Comparator<Peer> order = Comparator.comparingInt(MemberRanking::getTier)
-                .thenComparingInt(peer -> getSizeClass(siteSizes.getOrDefault(peer.getPublishedSite(), 0)))
+                .thenComparingInt(peer -> PublishedSites.getSizeClass(siteSizes.applyAsInt(peer)))
                 .thenComparingLong(peer -> computeRankKey(roomId, peer.getNameHash()))
                 .thenComparing(Peer::getName);
         rankedMembers = members.stream().sorted(order).toList();
         rankedMembers.forEach(member -> indexes.put(member, indexes.size()));
-        boolean hasLargerSite = siteSizes.values().stream().anyMatch(size -> size > SiteMap.MAX_CAMP_SIZE);
+        boolean hasLargerSite =
+                sites.countNonCampSites() > (!hasUnlabeledHub && hubSize > SiteMap.MAX_CAMP_SIZE ? 1 : 0);
         campMembers = Stream.concat(Stream.of(self), members.stream())
-                .filter(member -> member.isMetered()
-                        || (hasLargerSite
-                                && siteSizes.getOrDefault(member.getPublishedSite(), Integer.MAX_VALUE)
-                                        <= SiteMap.MAX_CAMP_SIZE))
+                .filter(member -> {
+                    int siteSize = siteSizes.applyAsInt(member);
+                    return member.isMetered() || (hasLargerSite && siteSize > 0 && siteSize <= SiteMap.MAX_CAMP_SIZE);
+                })
                 .collect(Collectors.toUnmodifiableSet());
         ownIndex = -1 - Collections.binarySearch(rankedMembers, self, order);
     }
@@ -103,14 +105,6 @@ public final class MemberRanking {
                         .thenComparingInt(index -> Math.abs(4 * (index - idealIndex) - 1)))
                 .map(rankedMembers::get)
                 .toList();
-    }
-
-    /**
-     * Returns a lower class for each doubling of {@code siteSize}. Large sites usually have the wide links, and a site that
-     * ranks last can choose among the links to all others.
-     */
-    private static int getSizeClass(int siteSize) {
-        return Integer.numberOfLeadingZeros(siteSize / SiteMap.MIN_LARGE_SITE_SIZE);
     }
 
     /** Servers that should not relay, and then those that cannot be dialed, rank last. */

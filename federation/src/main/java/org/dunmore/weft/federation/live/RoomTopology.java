@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.live;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.SiteMap;
@@ -24,6 +25,7 @@ final class RoomTopology {
     private final Map<Peer, Integer> ranksInSite = new HashMap<>();
     private List<Peer> members = List.of();
     private int directoryVersion = -1;
+    private int siteClassVersion = -1;
     private boolean stale;
     private MemberRanking ranking;
     private List<Peer> candidates = List.of();
@@ -37,7 +39,7 @@ final class RoomTopology {
         this.directory = directory;
         this.self = self;
         this.penalties = penalties;
-        ranking = new MemberRanking(replica.getRoom().getId(), self, members, List.of());
+        ranking = new MemberRanking(replica.getRoom().getId(), self, members, directory.getSites());
     }
 
     /** Records that a member's reachability, distance or demotion has changed. */
@@ -46,10 +48,12 @@ final class RoomTopology {
     }
 
     void updateTopology(PresenceMap presence, long now) {
-        if (!members.equals(replica.getMembers()) || directoryVersion != directory.getVersion()) {
+        boolean isRankingOutdated = isRankingOutdated();
+        directoryVersion = directory.getVersion();
+        if (isRankingOutdated) {
             members = replica.getMembers();
-            directoryVersion = directory.getVersion();
-            ranking = new MemberRanking(replica.getRoom().getId(), self, members, directory.getPeers());
+            siteClassVersion = directory.getSites().getClassVersion();
+            ranking = new MemberRanking(replica.getRoom().getId(), self, members, directory.getSites());
             idealParentIndex = -1;
         } else if (!stale && !dependsOnTime(presence, now)) {
             return;
@@ -73,6 +77,14 @@ final class RoomTopology {
                 ranksInSite.put(site.get(rank), rank);
             }
         }
+    }
+
+    private boolean isRankingOutdated() {
+        return !members.equals(replica.getMembers())
+                || siteClassVersion != directory.getSites().getClassVersion()
+                || (directoryVersion != directory.getVersion()
+                        && Stream.concat(Stream.of(self), members.stream())
+                                .anyMatch(peer -> directory.hasChangedSince(peer, directoryVersion)));
     }
 
     /** A demotion expires, and an absence becomes a cut, without a notification. */

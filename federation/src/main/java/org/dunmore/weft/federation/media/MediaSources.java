@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.dunmore.weft.federation.live.MemberRanking;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PublishedSites;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 
@@ -52,7 +53,7 @@ final class MediaSources {
                 replica.getMembers().stream()
                         .filter(peer -> !unreachableNames.contains(peer.getName()))
                         .toList(),
-                List.of());
+                new PublishedSites());
     }
 
     static boolean isNear(Peer peer) {

@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,12 +48,15 @@ public final class Directory {
         void forwardRecord(byte[] record);
     }
 
-    private record Entry(long hash, long updatedMillis) {}
+    private record Entry(long hash, long updatedMillis, int version) {}
 
     private final NodeContext context;
     private final Listener listener;
     private final DirectoryFetcher fetcher;
-    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final Map<String, Peer> peers = new HashMap<>();
+    private final List<Peer> peerList = new ArrayList<>();
+    private final Map<Long, Peer> peersByNameHash = new HashMap<>();
+    private final PublishedSites sites = new PublishedSites();
     private final Map<String, Entry> descriptorEntries = new HashMap<>();
     private final Long2ObjectLinkedOpenHashMap<byte[]> records = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<ServerKey> revokedKeys = new HashSet<>();
@@ -86,24 +87,29 @@ public final class Directory {
 
     /** Returns the peer named {@code name}, which may be this server or have no descriptor. */
     public Peer getPeer(String name) {
-        return peers.computeIfAbsent(
-                name, _ -> new Peer(name, context.settings().site()));
+        return peers.computeIfAbsent(name, _ -> {
+            Peer peer = new Peer(name, context.settings().site());
+            peerList.add(peer);
+            peersByNameHash.put(peer.getNameHash(), peer);
+            return peer;
+        });
+    }
+
+    public @Nullable Peer findPeerByNameHash(long nameHash) {
+        return peersByNameHash.get(nameHash);
     }
 
     public @Nullable Peer findPeer(String name) {
         return peers.get(name);
     }
 
-    @Nullable
-    Peer findPeerByAddress(String address) {
-        return peers.values().stream()
-                .filter(peer -> peer.getAddresses().contains(address))
-                .findFirst()
-                .orElse(null);
+    /** Returns a view of all peers. It grows only at its end. */
+    public List<Peer> getPeers() {
+        return Collections.unmodifiableList(peerList);
     }
 
-    public Collection<Peer> getPeers() {
-        return Collections.unmodifiableCollection(peers.values());
+    public PublishedSites getSites() {
+        return sites;
     }
 
     /** Returns the certificate in the latest descriptor of the server {@code name}, or null. */
@@ -135,6 +141,12 @@ public final class Directory {
     /** Returns a number that changes with every descriptor. */
     public int getVersion() {
         return version;
+    }
+
+    /** Returns whether the descriptor of {@code peer} has changed since {@link #getVersion} returned {@code formerVersion}. */
+    public boolean hasChangedSince(Peer peer, int formerVersion) {
+        Entry entry = descriptorEntries.get(peer.getName());
+        return entry != null && entry.version > formerVersion;
     }
 
     /** Returns false if {@code peer} has signed a status report, or its last handshake named this release. */
@@ -395,13 +407,14 @@ public final class Directory {
     private @Nullable Entry indexDescriptor(Descriptor descriptor, byte[] record) {
         String name = descriptor.certificate().name();
         Entry replaced = descriptorEntries.put(
-                name, new Entry(indexRecord(record), context.scheduler().getNow()));
+                name, new Entry(indexRecord(record), context.scheduler().getNow(), ++version));
         if (replaced != null) {
             recordBytes -= records.remove(replaced.hash).length;
             digest ^= replaced.hash;
         }
-        getPeer(name).setDescriptor(descriptor);
-        version++;
+        Peer peer = getPeer(name);
+        sites.moveServer(peer.getPublishedSite(), descriptor.site());
+        peer.setDescriptor(descriptor);
         return replaced;
     }
 

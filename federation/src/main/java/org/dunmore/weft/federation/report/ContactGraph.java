@@ -16,6 +16,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Report;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class ContactGraph {
     /** The longest time for which the first reports of new servers delay the confirmation of an outage. */
     private static final long MAX_DISCOVERY_DELAY_MILLIS = 300_000;
 
+    /** A search visits every server, and reports change more often among more servers. This keeps its share of the CPU constant. */
+    private static final long SEARCH_INTERVAL_MILLIS_PER_SERVER = 5;
+
     private record Vertex(Peer peer, Report.Header header, StatusReport status) {}
 
     /** A time without a chain of links, from the monotonic {@code startMillis}. */
@@ -47,6 +51,7 @@ final class ContactGraph {
     private final long firstConfirmationMillis;
     private Set<String> connectedNames = Set.of();
     private boolean outdated;
+    private long nextSearchMillis = Scheduler.DISTANT_PAST;
     private int loadedReportCount;
 
     /** While first reports of servers arrive, the reports that link them may still be queued at other servers. */
@@ -97,7 +102,11 @@ final class ContactGraph {
     void updateContacts(boolean isUpToDate) {
         long now = context.scheduler().getNow();
         if (outdated) {
+            if (now < nextSearchMillis) {
+                return;
+            }
             outdated = false;
+            nextSearchMillis = now + SEARCH_INTERVAL_MILLIS_PER_SERVER * verticesByName.size();
             Set<String> formerNames = connectedNames;
             connectedNames = findConnectedNames();
             for (String name : verticesByName.keySet()) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,6 @@ final class ReportStore {
     private final List<Report.Header> headers = new ArrayList<>();
     private final Map<Report.Id, Integer> indexesById = new HashMap<>();
     private final Map<Report.Id, Report> unsavedReports = new HashMap<>();
-    private final Map<Long, String> namesByHash = new HashMap<>();
 
     /** {@code changeListener} receives the index of each report that is put. */
     ReportStore(NodeContext context, PeerManager peers, Report.Kind kind, IntConsumer changeListener) {
@@ -78,12 +76,8 @@ final class ReportStore {
     /** Returns the latest certificate of the origin of {@code id}, or null if its descriptor has not arrived. */
     @Nullable
     ServerCertificate findCertificate(Report.Id id) {
-        Collection<Peer> knownPeers = peers.getDirectory().getPeers();
-        if (namesByHash.size() != knownPeers.size()) {
-            knownPeers.forEach(peer -> namesByHash.put(peer.getNameHash(), peer.getName()));
-        }
-        String name = namesByHash.get(id.originHash());
-        return name == null ? null : peers.getDirectory().findCertificate(name);
+        Peer origin = peers.getDirectory().findPeerByNameHash(id.originHash());
+        return origin == null ? null : peers.getDirectory().findCertificate(origin.getName());
     }
 
     /** Returns the certificate that {@code header} names, or null if it is unknown, replaced or revoked. */

@@ -110,7 +110,8 @@ public final class AdminApi {
         api.addPage("/federation", _ -> StatusPage.renderFederation(FederationOverview.collectOverview(context)));
         api.addPage("/rooms/{roomId}", request -> StatusPage.renderRoom(rooms.findRoom(request)));
         api.router.addRoute("GET", "/status.css", _ -> StatusPage.loadStyleSheet());
-        api.router.addRoute("GET", "/metrics", _ -> new Metrics(context).renderResponse());
+        FederationGauges federationGauges = new FederationGauges(context);
+        api.router.addRoute("GET", "/metrics", _ -> new Metrics(context).renderResponse(federationGauges));
         return api.router;
     }
 
