@@ -90,6 +90,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [deletion-records](deletion-records.md): Remembering a deletion beyond any replica's absence.
 - [log-completeness](log-completeness.md): One stored state for whether replicated rows may be missing.
 - [outdated-replica-credentials](outdated-replica-credentials.md): Why an outdated replica can revive a password.
+- [log-replicas](log-replicas.md): Where server logs go, and how they yield to a heal.
 - [log-quotas](log-quotas.md): Copies of all uploads, and quotas that follow the disks.
 - [table-declarations](table-declarations.md): Each table declares what a restore, a rebuild and a room's deletion do with it.
 - [erasure](erasure.md): Destroying redacted content wherever it is stored. **Partly superseded** by [erasure-quarantine](erasure-quarantine.md).

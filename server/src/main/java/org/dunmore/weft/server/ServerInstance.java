@@ -159,11 +159,11 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     /** Returns an eighth of the database's free space or budget (docs/reference/server-log.md#quotas). */
     private long computeLogPoolBytes() {
         long budgetBytes = setup.config().storage().budgetBytes();
-        return Math.clamp(
-                        database.getFreeBytes() - GroupCommitter.RESUME_BYTES,
-                        0,
-                        budgetBytes > 0 ? budgetBytes : Long.MAX_VALUE)
-                / 8;
+        return Math.clamp(computeSpareBytes(), 0, budgetBytes > 0 ? budgetBytes : Long.MAX_VALUE) / 8;
+    }
+
+    private long computeSpareBytes() {
+        return database.getFreeBytes() - GroupCommitter.RESUME_BYTES;
     }
 
     private Components createComponents() {
@@ -240,9 +240,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         node.setForgottenCheck(clientApi.getRoomUsage().memberships()::isForgotten);
         node.startDeletingRooms(clientApi.getRoomUsage()::isUnused);
         node.getLogHost().setPoolSize(this::computeLogPoolBytes);
-        node.getServerLog()
-                .getUploadBudget()
-                .setSpareBytes(() -> database.getFreeBytes() - GroupCommitter.RESUME_BYTES);
+        node.getLogHost().setSpareBytes(this::computeSpareBytes);
+        node.getServerLog().getUploadBudget().setSpareBytes(this::computeSpareBytes);
         node.getServerLog().setRecoveryKey(RecoveryKeyFile.fromConfig(config).readPublicKey());
         node.getServerLog().startReplication();
         return new Components(

@@ -34,6 +34,10 @@ public record RecordId(long high, long low) implements Comparable<RecordId> {
         return writer.writeLong(high).writeLong(low);
     }
 
+    public boolean isChunk() {
+        return !isBefore(FIRST_CHUNK);
+    }
+
     public boolean isUploadChunk() {
         return !isBefore(FIRST_UPLOAD_CHUNK);
     }

@@ -22,7 +22,13 @@ public final class LogHost {
     /** All owners together may store this much, however small the pool is. */
     private static final long MIN_TOTAL_BYTES = 2L << 30;
 
-    private static final int MAX_OWNER_COUNT = 32;
+    /** A few hub servers hold the logs of all camps. */
+    private static final int MAX_OWNER_COUNT = 1024;
+
+    // Each kind of record grows to at most this fraction of the spare space. A write of rows alone may use twice as
+    // much.
+    private static final int SPARE_BYTES_PER_CHUNK_BYTE = 4;
+    private static final int SPARE_BYTES_PER_ROW_BYTE = 2;
 
     private static final int REQUEST_COST = 100;
     private static final int RANGE_COST = 40;
@@ -36,6 +42,7 @@ public final class LogHost {
     private final List<HostedLog> logs;
     private final Map<String, Long> servedBytesByOwner = new HashMap<>();
     private LongSupplier poolBytes = () -> LogQuota.MIN_BYTES;
+    private LongSupplier spareBytes = () -> Long.MAX_VALUE;
     private long dayNumber;
 
     public LogHost(NodeContext context, BooleanSupplier storageAvailable) {
@@ -48,6 +55,11 @@ public final class LogHost {
     /** Sets the part of this disk that is offered to all owners together: once for uploads, and once for other records. */
     public void setPoolSize(LongSupplier bytes) {
         poolBytes = bytes;
+    }
+
+    /** Sets the free space of this disk above its reserve. The logs leave most of it to this server's own users. */
+    public void setSpareBytes(LongSupplier bytes) {
+        spareBytes = bytes;
     }
 
     /** Names the peer's logs, because it may have lost the list of its replicas. */
@@ -119,11 +131,13 @@ public final class LogHost {
         HostedLog log = openLog(ownerName, write.logId());
         long growth = log.computeGrowth(write.updates());
         long uploadGrowth = log.computeUploadGrowth(write.updates());
+        long maxKindBytes =
+                spareBytes.getAsLong() / (write.hasChunks() ? SPARE_BYTES_PER_CHUNK_BYTE : SPARE_BYTES_PER_ROW_BYTE);
         if (log.revision == write.expectedRevision()
                 && (growth <= 0
                         || (permitsLog(log)
-                                && permitsGrowth(log, false, growth - uploadGrowth)
-                                && permitsGrowth(log, true, uploadGrowth)))) {
+                                && permitsGrowth(log, false, growth - uploadGrowth, maxKindBytes)
+                                && permitsGrowth(log, true, uploadGrowth, maxKindBytes)))) {
             log.applyUpdates(write.updates(), growth);
             log.revision = write.newRevision();
             if (!logs.contains(log)) {
@@ -142,12 +156,13 @@ public final class LogHost {
     }
 
     /** The limits exceed those of {@link #computeQuota}, because a refusal also costs an honest owner the copy of its accounts. */
-    private boolean permitsGrowth(HostedLog log, boolean isUpload, long growth) {
+    private boolean permitsGrowth(HostedLog log, boolean isUpload, long growth, long maxKindBytes) {
         long maxLogBytes = Math.max(LogQuota.MIN_BYTES, poolBytes.getAsLong());
         return growth <= 0
                 || (log.getByteCount(isUpload) + growth <= maxLogBytes
                         && sumBytes(streamLogs(log.ownerName), isUpload) + growth <= 2 * maxLogBytes
-                        && sumBytes(logs.stream(), isUpload) + growth <= Math.max(MIN_TOTAL_BYTES, 2 * maxLogBytes));
+                        && sumBytes(logs.stream(), isUpload) + growth
+                                <= Math.min(maxKindBytes, Math.max(MIN_TOTAL_BYTES, 2 * maxLogBytes)));
     }
 
     /** The quota for uploads always covers the stored ones, by the owner's upper bound, so that no other owner displaces them. */

@@ -98,6 +98,14 @@ final class LogReconciler {
         return !unsentIds.isEmpty();
     }
 
+    boolean hasUnsentChunks() {
+        return unsentIds.ceiling(RecordId.FIRST_CHUNK) != null;
+    }
+
+    boolean hasUnsentRows() {
+        return unsentIds.lower(RecordId.FIRST_CHUNK) != null;
+    }
+
     boolean hasUnfetchedRecords() {
         return !unfetchedDigests.isEmpty();
     }
@@ -225,10 +233,14 @@ final class LogReconciler {
         }
     }
 
-    /** Returns null if there is nothing to send. {@code mayDelete} says that no deleted record still awaits its replacement. */
-    LogMessage.@Nullable Write createWrite(int maxBytes, boolean mayDelete) {
+    /**
+     * Returns null if there is nothing to send below {@code endId}. {@code mayDelete} says that no deleted record still awaits
+     * its replacement.
+     */
+    LogMessage.@Nullable Write createWrite(int maxBytes, RecordId endId, boolean mayDelete) {
         List<LogMessage.Update> updates = new ArrayList<>();
-        NavigableSet<RecordId> sendableIds = unsentIds.headSet(getMergedEndId(), false);
+        NavigableSet<RecordId> sendableIds =
+                unsentIds.headSet(Collections.min(List.of(getMergedEndId(), endId)), false);
         int batchBytes = 0;
         while (!sendableIds.isEmpty() && updates.size() < LogMessage.MAX_RECORD_COUNT && batchBytes < maxBytes) {
             RecordId id = sendableIds.removeFirst();

@@ -38,6 +38,9 @@ final class Replica {
     /** A replica starts each connection with its list. One that has not sent it in this time may have lost the log. */
     private static final long LIST_TIMEOUT_MILLIS = 5000;
 
+    /** A replica without progress for this long no longer counts as the second copy of new chunks. */
+    static final long STALL_TIMEOUT_MILLIS = 20_000;
+
     private static final long REFUSAL_PAUSE_MILLIS = 60_000;
     private static final long FAILURE_MILLIS = 3_600_000;
 
@@ -63,6 +66,12 @@ final class Replica {
         /** Returns whether the selected replicas that work hold all that this server held at {@code millis}. */
         boolean isReplicatedSince(long millis);
 
+        /** Returns whether gaps, in either direction, are using the link to {@code target}. */
+        boolean hasGapOnLink(Peer target);
+
+        /** Returns whether a replica at this server's site takes every chunk, and has not stalled for {@code timeoutMillis}. */
+        boolean hasSiteCopy(long timeoutMillis);
+
         void wakeAt(long millis);
     }
 
@@ -75,6 +84,7 @@ final class Replica {
     private final WrittenRevisions writtenRevisions;
     private final Owner owner;
     private final RequestChannel channel;
+    private final ChunkPacer chunkPacer;
     private final long ownLogId;
     private final TokenBucket comparisonBudget = new TokenBucket(1.0 / 30, 8);
     private final Map<Long, LogReconciler> reconcilers = new TreeMap<>();
@@ -92,6 +102,13 @@ final class Replica {
     private boolean selected;
     private boolean checkDue = true;
     private boolean wroteLast;
+
+    /** Whether the last write has left nothing unsent. */
+    private boolean wroteAll;
+
+    /** Whether the last search for a request has found chunks that wait for the {@link #chunkPacer}. */
+    private boolean defersChunks;
+
     private boolean heldLogAtFirstContact;
     private boolean rowsMerged;
     private boolean chunksMerged;
@@ -115,6 +132,7 @@ final class Replica {
         previousLogs = new PreviousLogs(context.store());
         writtenRevisions = new WrittenRevisions(context.store());
         channel = new RequestChannel(scheduler, peer);
+        chunkPacer = new ChunkPacer(scheduler, peer);
         ownLogId = context.store().getCipher().getLogId();
     }
 
@@ -209,12 +227,6 @@ final class Replica {
         return selected && getFreeUploadBytes(100) >= 0;
     }
 
-    /** Returns whether the comparison with the peer has ended, so that it lacks only recent changes. */
-    boolean isCompared() {
-        LogReconciler reconciler = reconcilers.get(ownLogId);
-        return reconciler != null && reconciler.isMerged();
-    }
-
     private boolean usesMeteredLink() {
         return peer.isShared() && (context.settings().metered() || peer.isMetered());
     }
@@ -270,6 +282,7 @@ final class Replica {
     void advanceReplica() {
         long now = scheduler.getNow();
         Connection connection = peer.getConnection();
+        defersChunks = false;
         if (connection != null
                 && channel.findRequest() == null
                 && now >= pausedUntilMillis
@@ -294,7 +307,8 @@ final class Replica {
             uploadsMerged |= isMergedUpTo(RecordId.END);
         }
         syncedMillis = isSynced() ? now : syncedMillis;
-        waitingSinceMillis = hasWork() ? Math.min(waitingSinceMillis, now) : Scheduler.NEVER;
+        boolean awaitsPeer = hasWork() && !(defersChunks && channel.findRequest() == null);
+        waitingSinceMillis = awaitsPeer ? Math.min(waitingSinceMillis, now) : Scheduler.NEVER;
     }
 
     void handleResponse(Connection connection, LogMessage.Response response) {
@@ -344,7 +358,7 @@ final class Replica {
                 && !hasFailed()
                 && getRecordQuota() < context.store().getIndex().getBytesWithoutUploads()) {
             // It would refuse the log after it had received most of it.
-            recordRefusal();
+            recordRefusal(/* onlyChunks= */ false);
         }
     }
 
@@ -393,21 +407,25 @@ final class Replica {
     }
 
     private void finishWrite(LogMessage.Write write, long revision) {
+        if (write.hasChunks()) {
+            chunkPacer.recordWrite(channel.getSentMillis());
+        }
         channel.finishRequest(RequestChannel.countBytes(write));
         getReconciler(ownLogId).finishWrite(write, revision);
         listedRevisions.put(ownLogId, revision);
         if (revision == write.newRevision()) {
-            // Only a write that has left nothing unsent delays the next one.
-            syncedMillis = nextWriteMillis > channel.getSentMillis() ? channel.getSentMillis() : syncedMillis;
+            syncedMillis = wroteAll ? channel.getSentMillis() : syncedMillis;
             recordProgress(write.updates().size());
         } else if (revision == write.expectedRevision()) {
-            recordRefusal();
+            recordRefusal(write.hasChunks());
         }
     }
 
-    private void recordRefusal() {
+    /** A replica that has no space for chunks still gets the rows, until a substitute is found. */
+    private void recordRefusal(boolean onlyChunks) {
         LOG.warn("Replica {} has no space for the server log", peer.getName());
-        recordFailure(REFUSAL_PAUSE_MILLIS);
+        chunkPacer.recordRefusal(REFUSAL_PAUSE_MILLIS);
+        recordFailure(onlyChunks ? 0 : REFUSAL_PAUSE_MILLIS);
     }
 
     private boolean acceptRevision(long logId, long revision) {
@@ -505,11 +523,30 @@ final class Replica {
             owner.wakeAt(nextWriteMillis);
             return null;
         }
-        LogMessage.Write write = reconciler.createWrite(channel.getBatchBytes(), owner.mayDelete());
-        if (write != null && hasSentAll(reconciler) && write.updates().size() < LogMessage.MAX_RECORD_COUNT) {
-            nextWriteMillis = scheduler.getNow() + getWriteIntervalMillis();
+        defersChunks = reconciler.hasUnsentChunks() && !maySendChunks();
+        LogMessage.Write write = reconciler.createWrite(
+                channel.getBatchBytes(), defersChunks ? RecordId.FIRST_CHUNK : RecordId.END, owner.mayDelete());
+        if (write != null) {
+            boolean isFull = write.updates().size() == LogMessage.MAX_RECORD_COUNT;
+            wroteAll = !isFull && hasSentAll(reconciler);
+            if (wroteAll || (!isFull && defersChunks && !reconciler.hasUnsentRows())) {
+                nextWriteMillis = scheduler.getNow() + getWriteIntervalMillis();
+            }
         }
         return write;
+    }
+
+    private boolean maySendChunks() {
+        if (peer.isShared() && owner.hasGapOnLink(peer)) {
+            chunkPacer.recordGap();
+        }
+        // Unsent chunks stop the comparison, which the return of lost records needs.
+        long availableMillis = chunkPacer.computeAvailableMillis(
+                !isReturning(/* includesChunks= */ true) && owner.hasSiteCopy(STALL_TIMEOUT_MILLIS));
+        if (availableMillis > scheduler.getNow()) {
+            owner.wakeAt(availableMillis);
+        }
+        return availableMillis <= scheduler.getNow();
     }
 
     private LogMessage.@Nullable Drop createDrop(long logId) {

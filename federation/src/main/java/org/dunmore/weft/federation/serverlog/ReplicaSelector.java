@@ -30,17 +30,24 @@ final class ReplicaSelector {
     private static final double CANDIDATE_DIALS_PER_SECOND = 1.0 / 600;
     private static final int CANDIDATE_DIAL_BURST = 8;
 
+    private static final long DIRECTORY_SETTLE_MILLIS = 1000;
+    private static final long MAX_DIRECTORY_WAIT_MILLIS = 60_000;
+
     private final NodeContext context;
     private final Directory directory;
     private final Map<Peer, Replica> replicas;
     private final Set<Peer> unsupportedPeers = new HashSet<>();
     private final TokenBucket dialBudget = new TokenBucket(CANDIDATE_DIALS_PER_SECOND, CANDIDATE_DIAL_BURST);
+    private final long startMillis;
+    private int knownPeerCount;
+    private long lastGrowthMillis;
 
     /** {@code replicas} is a view of the peers that hold the log or were selected. */
     ReplicaSelector(NodeContext context, Directory directory, Map<Peer, Replica> replicas) {
         this.context = context;
         this.directory = directory;
         this.replicas = replicas;
+        startMillis = context.scheduler().getNow();
     }
 
     /** Returns whether {@code peer} has a current key and, as far as is known, a release that stores logs. */
@@ -60,6 +67,20 @@ final class ReplicaSelector {
 
     List<String> listUnsupportedNames() {
         return unsupportedPeers.stream().map(Peer::getName).sorted().toList();
+    }
+
+    /**
+     * Returns whether the directory is still arriving after the start. Every new server learns of the same few servers first,
+     * so a selection from those would put all logs on them.
+     */
+    boolean awaitsDirectory() {
+        long now = context.scheduler().getNow();
+        if (directory.getPeers().size() != knownPeerCount) {
+            knownPeerCount = directory.getPeers().size();
+            lastGrowthMillis = now;
+        }
+        return now - startMillis < MAX_DIRECTORY_WAIT_MILLIS
+                && (directory.awaitsRecords() || now - lastGrowthMillis < DIRECTORY_SETTLE_MILLIS);
     }
 
     /** Returns the new selection, which keeps those of {@code incumbents} that work. */

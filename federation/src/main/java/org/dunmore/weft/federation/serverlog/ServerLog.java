@@ -27,6 +27,7 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.recovery.SalvageImporter;
@@ -135,7 +136,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 replicator,
                 outbox,
                 this::detectReturnedEvents);
-        uploadBudget = new UploadBudget(context, replicas.values(), replicator::getLastBulkMillis, () -> mergingInbox);
+        uploadBudget = new UploadBudget(context, replicas.values(), () -> mergingInbox);
         lastSource = peers.getDirectory().getPeer(context.getServerName());
         alarm = new Alarm(scheduler, this::advanceLog);
         deferralAlarm = new Alarm(scheduler, this::releaseDeferredChanges);
@@ -453,7 +454,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         contactAwaitedPeers();
         boolean selectionDue =
                 now >= nextSelectionMillis || streamSelected().findAny().isEmpty();
-        boolean selects = selectionDue && areRowsReady();
+        boolean selects = selectionDue && areRowsReady() && !(startedWithoutReplicas && selector.awaitsDirectory());
         if (selects && store.getIndex().getRecordCount() > 0) {
             nextSelectionMillis = now + BUSY_INTERVAL_MILLIS;
             selectReplicas();
@@ -645,6 +646,27 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         @Override
         public boolean isReplicatedSince(long millis) {
             return !lockedLogs.mayReopenLog() && areReplicasSyncedSince(millis);
+        }
+
+        @Override
+        public boolean hasGapOnLink(Peer target) {
+            // A camp has one uplink for all sites.
+            boolean isAtCamp = peers.getSites().getOwnSiteSize() <= SiteMap.MAX_CAMP_SIZE;
+            return peers.getConnections().stream()
+                    .filter(connection -> connection.getPeer().isShared()
+                            && (isAtCamp || connection.getPeer().getSite().equals(target.getSite())))
+                    .anyMatch(connection -> connection.hasWaitingGap()
+                            || connection.hasWaitingPacks()
+                            || connection.getBatchIntervalMillis() > 0);
+        }
+
+        @Override
+        public boolean hasSiteCopy(long timeoutMillis) {
+            return streamSelected()
+                    .anyMatch(replica -> !replica.peer.isShared()
+                            && replica.acceptsUploads()
+                            && !replica.hasFailed()
+                            && replica.getStalledMillis() < timeoutMillis);
         }
 
         @Override

@@ -16,28 +16,18 @@ public final class UploadBudget {
     private static final int SPARE_BYTES_PER_COPIED_BYTE = 3;
 
     private static final int WINDOW_BYTES = 256 << 10;
-    private static final long HEAL_PAUSE_MILLIS = 5000;
-
-    /** A replica without progress for this long no longer delays the others. */
-    private static final long STALL_TIMEOUT_MILLIS = 20_000;
 
     private final NodeContext context;
     private final Collection<Replica> replicas;
-    private final LongSupplier lastBulkMillis;
     private final BooleanSupplier mergingInbox;
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
     private long unconfirmedBytes;
     private LongSupplier spareBytes = () -> Long.MAX_VALUE;
 
-    UploadBudget(
-            NodeContext context,
-            Collection<Replica> replicas,
-            LongSupplier lastBulkMillis,
-            BooleanSupplier mergingInbox) {
+    UploadBudget(NodeContext context, Collection<Replica> replicas, BooleanSupplier mergingInbox) {
         this.mergingInbox = mergingInbox;
         this.context = context;
         this.replicas = replicas;
-        this.lastBulkMillis = lastBulkMillis;
     }
 
     /** Sets the free space of this disk above its reserve. The log's copies of uploads leave as much of it as they take. */
@@ -45,25 +35,20 @@ public final class UploadBudget {
         spareBytes = bytes;
     }
 
-    /** Returns whether a replica that accepts uploads is reachable, and the links to all have capacity for further bytes. */
+    /**
+     * Returns whether a replica that accepts uploads is reachable, and one has confirmed all but a window of the added bytes.
+     * Each of the others follows at the pace of its own link.
+     */
     public boolean mayAppend() {
         List<Replica> responding = replicas.stream()
                 .filter(replica -> replica.acceptsUploads()
                         && !replica.peer.isUnreachable()
-                        && replica.getStalledMillis() < STALL_TIMEOUT_MILLIS)
+                        && replica.getStalledMillis() < Replica.STALL_TIMEOUT_MILLIS)
                 .toList();
-        if (responding.stream().anyMatch(Replica::isCompared)) {
-            // A new replica can take hours to receive the whole log.
-            responding = responding.stream().filter(Replica::isCompared).toList();
-        }
-        if (responding.isEmpty()
-                || lastBulkMillis.getAsLong() > context.scheduler().getNow() - HEAL_PAUSE_MILLIS) {
-            return false;
-        }
-        if (responding.stream().allMatch(replica -> replica.getSyncedMillis() > lastAppendMillis)) {
+        if (responding.stream().anyMatch(replica -> replica.getSyncedMillis() > lastAppendMillis)) {
             unconfirmedBytes = 0;
         }
-        return unconfirmedBytes < WINDOW_BYTES;
+        return !responding.isEmpty() && unconfirmedBytes < WINDOW_BYTES;
     }
 
     public void recordAppend(int byteCount) {

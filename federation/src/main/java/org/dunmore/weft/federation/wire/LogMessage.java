@@ -78,7 +78,12 @@ public sealed interface LogMessage {
     record Update(RecordId id, long digest, byte[] sealed) {}
 
     /** Applies all {@code updates} if the log has {@code expectedRevision} and the quota permits. The response is {@link Written}. */
-    record Write(long logId, long expectedRevision, long newRevision, List<Update> updates) implements Request {}
+    record Write(long logId, long expectedRevision, long newRevision, List<Update> updates) implements Request {
+        /** Returns whether it stores a chunk. Deletions do not count. */
+        public boolean hasChunks() {
+            return updates.stream().anyMatch(update -> update.id().isChunk() && update.sealed().length > 0);
+        }
+    }
 
     /** The revision that is on the replica's disk after a {@link Write}. It is unchanged if the replica has refused that. */
     record Written(long revision, @Nullable Quota quota) implements Response {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerIdentity;
@@ -62,6 +63,30 @@ class LogHostTest {
         for (int index = 0; index <= 8; index++) {
             assertThat(fillLog(index + ".test", 1)).isEqualTo(index < 8 ? 256 * RECORDS_PER_MIB : 0);
         }
+    }
+
+    @Test
+    void ownerBeyondTheLimitIsRefused() {
+        for (int index = 0; index <= 1024; index++) {
+            assertThat(tryWrite(index + ".test", 1, 0, new byte[1])).isEqualTo(index < 1024);
+        }
+    }
+
+    /** Each stored byte takes two of the disk, because of the mirror. */
+    @Test
+    void logsLeaveAThirdOfASmallDisk() {
+        LongSupplier spareBytes = () -> (120L << 20)
+                - 2
+                        * host.getBytesByOwner().values().stream()
+                                .mapToLong(Long::longValue)
+                                .sum();
+        host.setSpareBytes(spareBytes);
+
+        assertThat(writeUploads("a.test", 100)).isEqualTo(20);
+        assertThat(fillLog("a.test", 1)).isEqualTo(20 * RECORDS_PER_MIB);
+
+        assertThat(fillLog("b.test", 1) + writeUploads("c.test", 100)).isZero();
+        assertThat(spareBytes.getAsLong()).isEqualTo(40L << 20);
     }
 
     @Test

@@ -354,7 +354,7 @@ class ServerLogTest {
     }
 
     @Test
-    void replicaRefusesOwnersBeyondItsQuota() {
+    void soleServerOfAnotherSiteHoldsEveryLog() {
         Simulation large = new Simulation(1, 36);
         large.getServers().forEach(other -> other.setSite(other.getIndex() == 0 ? "hub" : "camp"));
         large.enableServerLogs();
@@ -364,7 +364,7 @@ class ServerLogTest {
         large.getServers().forEach(other -> new LogOwner(large, other).putRows(0, 1, "value"));
         large.runFor(60_000);
 
-        assertThat(large.getServer(0).getNode().getLogHost().getBytesByOwner()).hasSize(32);
+        assertThat(large.getServer(0).getNode().getLogHost().getBytesByOwner()).hasSize(35);
         assertThat(large.getServers())
                 .allMatch(other -> new LogOwner(large, other).listHolders().size() >= 2);
     }
@@ -517,7 +517,6 @@ class ServerLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no upload is added to the log while a gap arrives", withExceptions = AssertionError.class)
     void uploadIsAdmittedWithinAMinuteWhileAGapArrives() {
         SimulatedServer member = others.getFirst();
         simulation.getNetwork().addLink(List.of(member), simulation.getServers().subList(1, 7), 256_000, 600, 0);

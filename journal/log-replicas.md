@@ -1,0 +1,40 @@
+# Where server logs go, and when
+
+[The reference](../docs/reference/server-log.md#replicas) has the rules.
+
+## Chunks during a heal
+
+**Problem.** In a split, a room's tail enters the server log. At the heal it went to the replica at the other site, over the link that the same events were crossing as a gap.
+On real servers that took 7% of a 512 kbit/s downlink over a whole heal, and 38% of its first 34 s. The log yielded only to grants of its own server, and a hub's grants are issued by the camp.
+Uploads had the opposite fault: nothing entered the log during any gap, so a disk that died in a heal lost them (DATA-60).
+
+| Option | Decision |
+|---|---|
+| Hold all chunks until the gaps end | The prototype. A peer that never grants would stop the copies for good, and a lone server's uploads would have none |
+| Hold the chunks that another replica has confirmed | Exact, but a look-up for each of up to 8,192 waiting chunks before each write |
+| **Pace each replica, and more strictly if a replica at the own site takes the chunks** | Chosen. One class, `ChunkPacer`, and no wire change |
+| Admit uploads at the pace of the slowest replica | Removed. After a heal, the far replica's backlog would again keep new files from the near one |
+
+Each replica already had its own set of unsent records, so no new cursor was needed.
+With the fastest replica setting the window, two far replicas kept a link of 256 kbit/s full, and a message waited over 2.5 s. The common window had left pauses by accident. Chunks now leave a far link idle for half of the time.
+
+## Logs on the seeds
+
+**Problem.** 1,000 real servers logged 715 times that a replica had no space. The guess was their shared disk. The cause was the limit of 32 owners.
+A server writes its first row at its first start, and chose its replicas as soon as one peer had answered. Its directory then held the same few servers as everyone's, and replicas that work are kept.
+
+500 simulated servers in five sites, started 10 ms apart, one run each, after 60 s:
+
+| | Refusals | Most logs on a server | Median |
+|---|---|---|---|
+| Before | 381 | 32, on 16 servers | 1 |
+| Choose once the directory has arrived | 0 | 9 | 3 |
+
+Moving logs whenever the directory grows was not built: each move costs a whole copy, and servers that join one by one leave the first of 1,000 with only about 3 ln 1,000 = 21 logs.
+The limit is now 1,024 owners, because 16 hub servers may hold the logs of 1,000 camps. Bytes have their own limits.
+
+## A peer's log on a small disk
+
+A replica granted 256 MiB whatever its free space. One with 218 MiB free took 135 MiB, which its mirror doubled, and then refused its own users.
+A limit relative to the space that stays free needs no reservation, and follows other users of the disk. A refusal of chunks used to stop the rows too, so rows get twice the limit and their own writes.
+A replica deletes no log to make space: it cannot know whether that is the last copy. An owner whose write is refused finds a substitute, and then drops the log.
