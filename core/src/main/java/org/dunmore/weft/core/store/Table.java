@@ -129,6 +129,7 @@ public enum Table {
     REFUSED_POSITIONS(0x67, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     TOKEN_SECTION_QUEUE(0x62, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     MESSAGE_BLOCKS(0x63, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
+    UNREAD_COUNTS(0xB5, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     OUTAGES(0x64, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     DECLINED_INVITES(0x68, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
     DEFERRED_LEAVES(0x69, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),

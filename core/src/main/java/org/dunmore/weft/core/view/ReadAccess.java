@@ -122,6 +122,15 @@ public final class ReadAccess {
         return isJoined() && !restrictedRoom && startPosition >= expiredEvents.getEndPosition();
     }
 
+    /** Returns true only if {@link #canSee} holds for each event from {@code startPosition} on that follows {@code frontier} and is no edit. */
+    public boolean canSeeAllOriginals(int frontier, int startPosition) {
+        if (!isJoined() || startPosition < expiredEvents.getEndPosition() || frontier == StateGraph.EMPTY_FRONTIER) {
+            return false;
+        }
+        cachePermission(frontier);
+        return cachedPermission && cachedDeclinePosition < 0;
+    }
+
     public ExpiredEvents getExpiredEvents() {
         return expiredEvents;
     }

@@ -72,7 +72,11 @@ record Glob(String pattern) {
         return character == '_' || (character <= 'z' && Character.isLetterOrDigit(character));
     }
 
-    private static boolean hasWildcard(String text) {
+    static boolean isWildcard(char character) {
+        return character == '*' || character == '?';
+    }
+
+    static boolean hasWildcard(String text) {
         return text.contains("*") || text.contains("?");
     }
 }

@@ -20,6 +20,11 @@ sealed interface PushCondition {
     /** A null {@code userId} stands for any user whom the event does not name. */
     boolean matchesEvent(PushEvent event, @Nullable String userId);
 
+    /** Returns whether the result depends on the user. It is then false for a null {@code userId}. */
+    default boolean isPersonal() {
+        return this instanceof NamesUser || this instanceof ContainsDisplayName || this instanceof ContainsUserName;
+    }
+
     /** Throws {@link MatrixException} for a malformed condition. One of an unknown kind never matches. */
     static PushCondition parseCondition(JsonFields fields) {
         String kind = fields.getString("kind");

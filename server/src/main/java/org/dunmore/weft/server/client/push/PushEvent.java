@@ -46,10 +46,16 @@ public record PushEvent(ObjectNode json, @Nullable Room room, int frontierBefore
     /** With {@link ShownEvent#body} as {@code bodyReader}, it fetches an evicted content. */
     public static @Nullable PushEvent readEvent(
             RoomView view, int position, Function<ShownEvent, EventBody> bodyReader) {
+        ShownEvent shown = findShownEvent(view, position);
+        return shown == null ? null : fromEvent(view, view.getRoom().getEvent(position), bodyReader.apply(shown));
+    }
+
+    /** Returns null unless clients get the event at {@code position} unredacted. */
+    static @Nullable ShownEvent findShownEvent(RoomView view, int position) {
         StoredEvent event = view.getRoom().getEvent(position);
         ShownEvent shown =
                 event.isAccepted() && !event.isMerge() ? view.showEvent(position, view.createDependencies()) : null;
-        return shown == null || shown.redaction() != null ? null : fromEvent(view, event, bodyReader.apply(shown));
+        return shown == null || shown.redaction() != null ? null : shown;
     }
 
     /** {@code strippedState} ends with the invite. */

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.push;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +16,13 @@ record PushRule(List<PushCondition> conditions, PushActions actions) {
     /** The specification applies these only to an event without {@code m.mentions}. */
     private static final Set<String> LEGACY_MENTION_RULE_IDS =
             Set.of(USER_NAME_RULE_ID, ".m.rule.contains_display_name", ".m.rule.roomnotif");
+
+    private static final Interner<PushCondition> CONDITIONS = Interner.newWeakInterner();
+
+    /** Equal conditions of all users are the same object, so that {@link EventBatch} finds their results quickly. */
+    PushRule {
+        conditions = conditions.stream().map(CONDITIONS::intern).toList();
+    }
 
     /** Throws {@code MatrixException} for a malformed rule. */
     static PushRule parseRule(RuleKind kind, JsonFields rule) {
@@ -48,16 +56,27 @@ record PushRule(List<PushCondition> conditions, PushActions actions) {
     /** Returns this rule without its conditions on the room, or null if {@code roomId} fails one. */
     @Nullable
     PushRule selectForRoom(String roomId) {
+        boolean namesRoom = false;
         for (PushCondition condition : conditions) {
-            if (condition instanceof PushCondition.InRoom(Glob glob) && !glob.matchesText(roomId, false)) {
-                return null;
+            if (condition instanceof PushCondition.InRoom(Glob glob)) {
+                if (!glob.matchesText(roomId, false)) {
+                    return null;
+                }
+                namesRoom = true;
             }
         }
-        return new PushRule(
-                conditions.stream()
-                        .filter(condition -> !(condition instanceof PushCondition.InRoom))
-                        .toList(),
-                actions);
+        return !namesRoom
+                ? this
+                : new PushRule(
+                        conditions.stream()
+                                .filter(condition -> !(condition instanceof PushCondition.InRoom))
+                                .toList(),
+                        actions);
+    }
+
+    /** Returns whether the rule can match only events that name its owner. */
+    boolean isPersonal() {
+        return conditions.stream().anyMatch(PushCondition::isPersonal);
     }
 
     boolean matchesEvent(PushEvent event, @Nullable String userId) {

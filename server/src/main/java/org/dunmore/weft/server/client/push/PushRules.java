@@ -138,12 +138,17 @@ public final class PushRules {
         return isChanged;
     }
 
+    static boolean hasPredefinedConditions(PushRule rule) {
+        return PREDEFINED_RULES.stream()
+                .anyMatch(predefined -> predefined.conditions().equals(rule.conditions()));
+    }
+
     private RoomRules computeRoomRules(String roomId) {
         List<PushRule> selected = new ArrayList<>();
         for (PushRule rule : rules) {
             PushRule roomRule = rule.selectForRoom(roomId);
             if (roomRule != null) {
-                selected.add(roomRule.equals(rule) ? rule : roomRule);
+                selected.add(roomRule);
                 if (roomRule.conditions().isEmpty()) {
                     break;
                 }

@@ -110,7 +110,8 @@ final class Boots {
                         new RoomProgress(
                                 Math.min(progress.changeNumber(), endNumber),
                                 progress.streamPosition() > endStreamPosition ? 0 : progress.streamPosition(),
-                                limitCursor(progress.cursor(), lengths)));
+                                limitCursor(progress.cursor(), lengths),
+                                progress.hasPartialCounts()));
             }
         }
         boolean hasLostData = isAhead || !pendingRooms.equals(token.pendingRooms());

@@ -7,7 +7,7 @@ import org.dunmore.weft.server.client.history.HistoryToken;
 import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.render.RenderedEvent;
 import org.dunmore.weft.server.client.render.RoomReader;
-import org.dunmore.weft.server.client.unread.UnreadCount;
+import org.dunmore.weft.server.client.unread.UnreadSnapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ record RoomDelta(
         List<byte[]> accountData,
         List<byte[]> receiptEvents,
         List<byte[]> typingEvents,
-        @Nullable UnreadCount unread,
+        @Nullable UnreadSnapshot unread,
         RoomSummaries.@Nullable Summary summary) {
     RoomId getRoomId() {
         return reader.getRoom().getId();

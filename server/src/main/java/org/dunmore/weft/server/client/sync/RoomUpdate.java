@@ -24,7 +24,8 @@ import org.dunmore.weft.server.client.render.RenderCache;
 import org.dunmore.weft.server.client.render.RenderedEvent;
 import org.dunmore.weft.server.client.render.RoomReader;
 import org.dunmore.weft.server.client.render.UserDataSource;
-import org.dunmore.weft.server.client.unread.UnreadCount;
+import org.dunmore.weft.server.client.unread.UnreadCounter;
+import org.dunmore.weft.server.client.unread.UnreadSnapshot;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link RoomDelta} of one joined or left room, and the cursor that follows it. */
@@ -64,7 +65,7 @@ final class RoomUpdate {
     private RoomSummaries.@Nullable Summary summary;
     private HistoryToken previousBatch = HistoryToken.UNBOUNDED;
     private RoomCursor cursor = RoomCursor.START;
-    private @Nullable UnreadCount unread;
+    private @Nullable UnreadSnapshot unread;
     private boolean isWindow;
     private boolean limited;
     private boolean needsReload;
@@ -236,21 +237,19 @@ final class RoomUpdate {
         return isGapUnreadable || omitsUnreadableEvent ? endPosition : RoomCursor.NONE;
     }
 
-    /** Counts the unread messages below the cursor until {@code deadlineNanos}, and returns whether that is complete. */
-    boolean countUnreadSlice(SyncUser user, long deadlineNanos) {
-        RoomReader currentReader = unread == null ? reader : reader.services().openReader(reader.viewer(), room);
-        if (!currentReader.access().isJoined()) {
-            return true;
+    /**
+     * Adds the unread counts so far, unless the update stays empty. Returns whether the client has partial counts afterwards.
+     *
+     * @param hasPartialCounts whether it has those before, so that complete ones are an update
+     */
+    boolean readUnreadCounts(SyncUser user, boolean hasPartialCounts, UnreadCounter.Budget budget) {
+        if (!reader.access().isJoined() || (isEmpty() && !hasPartialCounts)) {
+            return hasPartialCounts;
         }
-        if (unread == null) {
-            unread = new UnreadCount(
-                    reader, syncRoom.messages(), cursor.position(), user.unreadCounts.get(room.getNumber()));
-        }
-        boolean complete = unread.countSlice(currentReader, syncRoom.messages(), deadlineNanos);
-        if (complete) {
-            user.unreadCounts.put(room.getNumber(), unread);
-        }
-        return complete;
+        UnreadSnapshot snapshot = services.registry().countUnread(user, reader, cursor.position(), budget);
+        unread = snapshot;
+        unreadChanged |= hasPartialCounts && !snapshot.isPartial();
+        return snapshot.isPartial();
     }
 
     /** Adds the account data and receipts that were stamped after {@code streamPosition}. */

@@ -23,6 +23,7 @@ import org.dunmore.weft.server.client.render.EventRenderer;
 import org.dunmore.weft.server.client.render.RenderCache;
 import org.dunmore.weft.server.client.render.RoomReader;
 import org.dunmore.weft.server.client.render.Viewer;
+import org.dunmore.weft.server.client.unread.UnreadCounter;
 import org.dunmore.weft.server.feed.ChangeLog;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +64,7 @@ final class SyncBatch {
 
     private final SyncResponse response;
 
-    /** The last room that was read, until its unread count is complete. */
-    private @Nullable RoomUpdate uncountedUpdate;
+    private final UnreadCounter.Budget countBudget = new UnreadCounter.Budget();
 
     private long deadlineNanos;
     private long latestJoinTimestamp;
@@ -116,7 +116,7 @@ final class SyncBatch {
     boolean readSlice(boolean endsEarly) {
         deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
         boolean isFirstStep = true;
-        while (uncountedUpdate != null || unplannedRoomNumbers.hasNext() || !plannedRooms.isEmpty()) {
+        while (unplannedRoomNumbers.hasNext() || !plannedRooms.isEmpty()) {
             if (!isFirstStep && isLate() && !defersRemainingRooms(endsEarly)) {
                 return false;
             }
@@ -129,11 +129,8 @@ final class SyncBatch {
             } else if (defersRemainingRooms(endsEarly)) {
                 plannedRooms.forEach(this::deferRoom);
                 plannedRooms.clear();
-            } else if (uncountedUpdate == null) {
+            } else {
                 readRoomOrAwaitFetch(plannedRooms.remove());
-            }
-            if (uncountedUpdate != null && uncountedUpdate.countUnreadSlice(user, deadlineNanos)) {
-                uncountedUpdate = null;
             }
         }
         return true;
@@ -191,7 +188,7 @@ final class SyncBatch {
 
     /** Returns whether the response is full, or should not wait for the long backlogs that remain. */
     private boolean defersRemainingRooms(boolean endsEarly) {
-        if (uncountedUpdate != null || unplannedRoomNumbers.hasNext()) {
+        if (unplannedRoomNumbers.hasNext()) {
             return false;
         }
         boolean isLongBacklog = plannedRooms.element().backlog > MAX_SHORT_BACKLOG;
@@ -395,6 +392,7 @@ final class SyncBatch {
             completeRoom(room, null);
             return;
         }
+        boolean hasPartialCounts = update.readUnreadCounts(user, planned.progress.hasPartialCounts(), countBudget);
         if (update.hasBacklog()) {
             hasBacklog = true;
             pendingRooms.put(
@@ -405,27 +403,31 @@ final class SyncBatch {
                             reader.access().isJoined()
                                     ? services.timeline().userData().getStreamPosition()
                                     : streamPosition,
-                            update.getCursor()));
+                            update.getCursor(),
+                            hasPartialCounts));
+        } else if (hasPartialCounts) {
+            pendingRooms.put(room.getNumber(), createCurrentProgress(update.getCursor(), true));
         } else {
             completeRoom(room, update.getCursor());
         }
         if (!update.isEmpty()) {
             response.joinedRooms.add(update);
-            uncountedUpdate = update;
         }
     }
 
     /** Records that the client has all of {@code room} as it is now, which may be later than {@code changeNumber}. */
     private void completeRoom(Room room, @Nullable RoomCursor cursor) {
-        ChangeLog changeLog = registry.getChangeLog();
-        if (changeLog.getLatestVersion(room.getNumber()).lastNumber() > changeNumber) {
-            pendingRooms.put(
-                    room.getNumber(),
-                    new RoomProgress(
-                            changeLog.issueNumber(),
-                            services.timeline().userData().getStreamPosition(),
-                            cursor));
+        if (registry.getChangeLog().getLatestVersion(room.getNumber()).lastNumber() > changeNumber) {
+            pendingRooms.put(room.getNumber(), createCurrentProgress(cursor, false));
         }
+    }
+
+    private RoomProgress createCurrentProgress(@Nullable RoomCursor cursor, boolean hasPartialCounts) {
+        return new RoomProgress(
+                registry.getChangeLog().issueNumber(),
+                services.timeline().userData().getStreamPosition(),
+                cursor,
+                hasPartialCounts);
     }
 
     private void deferRoom(PlannedRoom planned) {

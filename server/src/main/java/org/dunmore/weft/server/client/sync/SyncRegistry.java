@@ -32,9 +32,13 @@ import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.WorkQueue;
+import org.dunmore.weft.server.client.render.RoomReader;
 import org.dunmore.weft.server.client.render.UserDataSource;
 import org.dunmore.weft.server.client.unread.MessageBlock;
 import org.dunmore.weft.server.client.unread.MessageIndex;
+import org.dunmore.weft.server.client.unread.UnreadCount;
+import org.dunmore.weft.server.client.unread.UnreadCounter;
+import org.dunmore.weft.server.client.unread.UnreadSnapshot;
 import org.dunmore.weft.server.feed.ChangeLog;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,7 @@ final class SyncRegistry {
     private final WorkQueue workQueue;
     private final MembershipIndex memberships;
     private final ChangeLog changeLog;
+    private final UnreadCounter unreadCounter;
     private final UserRooms userRooms;
     private final LostJoins lostJoins;
     private final DeletedMemberships deletedMemberships;
@@ -75,6 +80,7 @@ final class SyncRegistry {
         this.userData = userData;
         this.workQueue = workQueue;
         changeLog = context.feed().getChangeLog();
+        unreadCounter = new UnreadCounter(context.store(), context.commitGate(), workQueue, userData);
         roomTypes = new RoomTypes(context);
         userRooms = new UserRooms(context.store());
         lostJoins = new LostJoins(context, userRooms);
@@ -150,6 +156,14 @@ final class SyncRegistry {
             roomsByNumber.put(roomNumber, room);
         }
         return room;
+    }
+
+    /** Returns the counts so far of the joined user of {@code reader}. If they are partial, the user is woken once they are complete. */
+    UnreadSnapshot countUnread(SyncUser user, RoomReader reader, int endPosition, UnreadCounter.Budget budget) {
+        UnreadCount count = user.unreadCounts.computeIfAbsent(
+                reader.getRoom().getNumber(),
+                (int roomNumber) -> unreadCounter.loadCount(getRoom(roomNumber).messages(), user.userId));
+        return unreadCounter.advanceCount(count, reader.access(), endPosition, budget, user::wakeWaiters);
     }
 
     /** Returns the {@code type} of the create event of {@code room}, or an empty string. */
@@ -367,10 +381,9 @@ final class SyncRegistry {
                 changeLog.getLatestVersion(room.view().getRoom().getNumber()).retractionCount();
         if (recordedCount != retractions.getCount()) {
             room.messages()
-                    .invalidatePositions(IntStream.range(recordedCount, retractions.getCount())
+                    .handleRetractions(IntStream.range(recordedCount, retractions.getCount())
                             .mapToObj(retractions::getRetraction)
-                            .filter(retraction -> !retraction.kind().isExpiryChange())
-                            .mapToInt(Retractions.Retraction::targetPosition));
+                            .toList());
             recordChange(room.view().getRoom(), retractions.getCount());
         }
         return retractions;

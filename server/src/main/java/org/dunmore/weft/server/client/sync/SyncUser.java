@@ -43,7 +43,7 @@ final class SyncUser {
     /** The rooms whose current state has an invite or a knock of the user. */
     final List<Room> invitedRooms = new ArrayList<>(0);
 
-    /** The last complete count of each joined room, by room number. */
+    /** The count of each joined room, by room number. */
     final Int2ObjectMap<UnreadCount> unreadCounts = new Int2ObjectOpenHashMap<>(1);
 
     /** Whether {@code roomNumbers}, {@code invitedRooms} and the subscriptions are out of date. */

@@ -56,7 +56,7 @@ public final class ReadCheck {
     private void checkBlock(MessageBlock block) {
         int startOffset = nextPosition % MessageBlock.CAPACITY;
         if (nextPosition == eventPosition) {
-            threadRoot = block.threadRoots.getOrDefault(startOffset, ReadMarker.MAIN_TIMELINE);
+            threadRoot = block.getThreadRoot(startOffset);
             isRead = hasReceipt();
         }
         int userIndex =
@@ -65,12 +65,9 @@ public final class ReadCheck {
                 messages.getReturnedMessages().readRanges(userIndex, IntStream.of(threadRoot), eventPosition);
         int blockStart = nextPosition - startOffset;
         isRead |= returnedRanges.isRead(eventPosition, threadRoot);
-        isRead |= block.localSenders
-                .keySet()
-                .intStream()
-                .anyMatch(offset -> offset >= startOffset
-                        && block.localSenders.get(offset) == userIndex
-                        && block.threadRoots.getOrDefault(offset, ReadMarker.MAIN_TIMELINE) == threadRoot
+        isRead |= IntStream.range(startOffset, MessageBlock.CAPACITY)
+                .anyMatch(offset -> block.isReadingMessage(offset, userIndex)
+                        && block.getThreadRoot(offset) == threadRoot
                         && !returnedRanges.isRead(blockStart + offset, threadRoot));
         nextPosition += MessageBlock.CAPACITY - startOffset;
     }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.unread;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +30,42 @@ final class ReadRanges {
                         .collect(Collectors.groupingBy(ReadMarker::threadRoot));
     }
 
-    /** Returns true only if no message of the range is read. */
-    boolean isEmpty() {
-        return markersByThreadRoot.isEmpty();
+    /** Clears the read ones of {@code offsets}, which are within the range and relative to {@code blockStart}. */
+    void clearReadOffsets(MessageBlock block, int blockStart, BitSet offsets) {
+        boolean hasThreadMarkers = false;
+        for (Map.Entry<Integer, List<ReadMarker>> entry : markersByThreadRoot.entrySet()) {
+            if (entry.getKey() >= 0) {
+                hasThreadMarkers = true;
+                continue;
+            }
+            for (ReadMarker marker : entry.getValue()) {
+                BitSet read = findReadOffsets(marker, blockStart, offsets);
+                if (marker.threadRoot() == ReadMarker.UNTHREADED) {
+                    offsets.andNot(read);
+                } else {
+                    block.clearMainOffsets(offsets, read);
+                }
+            }
+        }
+        if (hasThreadMarkers) {
+            block.clearThreadOffsets(offsets, offset -> isCovered(blockStart + offset, block.getThreadRoot(offset)));
+        }
+    }
+
+    /** Returns a set that has those of {@code offsets} that {@code marker} covers if they are in its thread. */
+    private BitSet findReadOffsets(ReadMarker marker, int blockStart, BitSet offsets) {
+        BitSet read = new BitSet();
+        int firstOffset = Math.clamp(marker.position() + 1L - blockStart, 0, MessageBlock.CAPACITY);
+        read.set(0, firstOffset);
+        if (offsets.length() > firstOffset && marker.orderLength() > startPosition) {
+            listPrecedingPositions(marker).forEach((int position) -> read.set(position - blockStart));
+        }
+        if (!marker.headPositions().isEmpty()) {
+            offsets.stream()
+                    .filter(offset -> !read.get(offset) && isInPastOfHead(blockStart + offset, marker))
+                    .forEach(read::set);
+        }
+        return read;
     }
 
     boolean isRead(int position, int threadRoot) {
@@ -61,14 +95,17 @@ final class ReadRanges {
 
     private BitSet findPrecedingOffsets(ReadMarker marker) {
         BitSet offsets = new BitSet();
-        view.getOrder()
+        listPrecedingPositions(marker).forEach((int position) -> offsets.set(position - startPosition));
+        return offsets;
+    }
+
+    private IntList listPrecedingPositions(ReadMarker marker) {
+        return view.getOrder()
                 .readPositions(
                         marker.anchorPosition(),
                         true,
                         startPosition,
                         Math.min(endPosition, marker.orderLength()),
-                        Integer.MAX_VALUE)
-                .forEach((int position) -> offsets.set(position - startPosition));
-        return offsets;
+                        Integer.MAX_VALUE);
     }
 }

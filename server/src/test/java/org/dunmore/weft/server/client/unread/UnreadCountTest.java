@@ -4,25 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.server.client.fixture.SyncClient;
 import org.dunmore.weft.server.client.fixture.TestServer;
 import org.dunmore.weft.server.client.fixture.TestUser;
 import org.dunmore.weft.server.client.fixture.TwoServerRoom;
 import org.dunmore.weft.server.client.push.PushRules;
+import org.dunmore.weft.server.client.render.ReadMarker;
 import org.dunmore.weft.server.client.render.RoomReader;
 import org.dunmore.weft.server.client.render.Viewer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 class UnreadCountTest extends TwoServerRoom {
+    static final String PARTIAL_FLAG = "/unread_notifications/org.dunmore.weft.partial_counts";
+
     private final SyncClient client = new SyncClient(alice, room);
 
     @Test
@@ -91,36 +98,93 @@ class UnreadCountTest extends TwoServerRoom {
         RoomReader reader = west.api.getServices().openReader(new Viewer(alice.id(), "DEVICE", ""), stored);
         MessageIndex messages = new MessageIndex(
                 new MemoryStore(), MessageIndex.createCache(), reader.view(), Identifiers.getServerName(alice.id()));
-        UnreadCount count = new UnreadCount(reader, messages, stored.getLength(), null);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        while (!count.countSlice(reader, messages, System.nanoTime() + 1_000_000_000)) {}
+        while (messages.findBlock(0, stored.getLength()) == null) {}
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
                 .isLessThan((long) messageCount * text.length() / 2);
     }
 
     @Test
-    void customRulesAreEvaluatedForOneEventAfterTheDeadline() {
-        creator.sendTexts(room, "text", 20);
+    void costlyRulesAreEvaluatedForOneLongEventAtATime() {
+        creator.sendTexts(room, "word ".repeat(10_000), 20);
         assertUnreadCount(20);
-        west.userData.pushRules = new PushRules(
-                Json.parseObject(TestServer.toJson(
-                        "{'content':[{'rule_id':'k','enabled':true,'pattern':'district*','actions':['notify']}]}")),
-                1);
+        setRules(IntStream.range(0, 50)
+                .mapToObj(index -> "{'rule_id':'%d','pattern':'w*%d','actions':['notify']}".formatted(index, index))
+                .collect(Collectors.joining(",", "{'content':[", "]}")));
         Room stored = west.getRoom(room);
-        RoomReader reader = west.api.getServices().openReader(new Viewer(alice.id(), "DEVICE", ""), stored);
         MessageIndex messages = west.api.getMessageIndex(stored);
-        UnreadCount count = new UnreadCount(reader, messages, stored.getLength(), null);
+        ReadAccess access = messages.getView().getAccess(alice.id());
+        UnreadCount count = new UnreadCount(
+                messages,
+                alice.id(),
+                stored.getStateGraph().findUser(alice.id()).index(),
+                null);
+        count.updateInputs(west.userData, access);
+        count.extendTo(stored.getLength());
 
-        int sliceCount = 1;
-        while (!count.countSlice(reader, messages, System.nanoTime() - 1)) {
-            sliceCount++;
-        }
+        int eventCount = new BlockCounter(west.userData)
+                .countSuffix(count, access, count.getSegments().findLastStale(), MessageBlock.CAPACITY);
 
-        assertThat(sliceCount).isGreaterThanOrEqualTo(20);
+        assertThat(eventCount).isOne();
         assertUnreadCount(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void responseCarriesPartialCountsAndALaterOneCompletesThem(boolean restarts) {
+        int messageCount = UnreadCounter.MAX_EVENTS_PER_RESPONSE + 500;
+        SyncClient partialView =
+                new SyncClient(alice, room, TestUser.encodeFilter("{'room':{'timeline':{'limit':1}}}"));
+        creator.sendTexts(room, "text", messageCount - 1);
+        creator.sendText(room, "newest");
+
+        partialView.syncOnce();
+
+        assertThat(partialView.getTexts()).endsWith("newest");
+        assertThat(partialView.getUnreadCount()).isEqualTo(UnreadCounter.MAX_EVENTS_PER_RESPONSE);
+        assertThat(partialView.lastRoom.at(PARTIAL_FLAG).booleanValue()).isTrue();
+        if (restarts) {
+            west.restartServer(west.store);
+        }
+        JsonNode next =
+                alice.get("/sync?timeout=30000&since=" + partialView.token).assertOk();
+        JsonNode update = next.at("/rooms/join").required(room.toString());
+        assertThat(update.at("/unread_notifications/notification_count").intValue())
+                .isEqualTo(messageCount);
+        assertThat(update.at(PARTIAL_FLAG).isMissingNode()).isTrue();
+        assertThat(update.at("/timeline/events")).isEmpty();
+        assertThat(alice.get("/sync?since=" + next.get("next_batch").stringValue())
+                        .assertOk()
+                        .at("/rooms/join"))
+                .isEmpty();
+    }
+
+    @Test
+    void storedCountIsCompleteAtOnceAfterARestartAndAReceiptForTheMainTimeline() {
+        sendChild(creator, "m.thread", creator.sendText(room, "root"));
+        EventId redactedId = creator.sendText(room, "redacted");
+        int textCount = 2 * UnreadCounter.MAX_EVENTS_PER_RESPONSE;
+        creator.sendTexts(room, "text", textCount);
+        assertUnreadCount(textCount + 3);
+        creator.redactEvent(room, redactedId);
+        west.restartServer(west.store);
+        assertUnreadCount(textCount + 2);
+
+        west.restartServer(west.store);
+        Room stored = west.getRoom(room);
+        west.userData.addReceipt(west.api.getView(stored), ReadMarker.MAIN_TIMELINE, stored.getLength() - 1);
+        west.api.handleReceipt(stored);
+        client.syncOnce();
+
+        assertThat(client.getUnreadCount()).isOne();
+        assertThat(client.lastRoom.at(PARTIAL_FLAG).isMissingNode()).isTrue();
+    }
+
+    private void setRules(String changes) {
+        west.userData.pushRules = new PushRules(Json.parseObject(TestServer.toJson(changes)), 1);
     }
 
     @Test
