@@ -47,7 +47,7 @@ class ServerSampler(threading.Thread):
         self.index = int(config_file.parent.name)
         host, port = tomllib.loads(config_file.read_text())["admin"]["listen"].split(":")
         self.address = (host, int(port))
-        self.metrics: dict[str, int] = {}
+        self.metrics: dict[str, float] = {}
         self.disk_milliseconds: Counter[str] = Counter()
 
     def run(self) -> None:
@@ -56,14 +56,15 @@ class ServerSampler(threading.Thread):
                 self.metrics = self.read_metrics()
             time.sleep(1 - time.time() % 1)
 
-    def read_metrics(self) -> dict[str, int]:
+    def read_metrics(self) -> dict[str, float]:
         with socket.create_connection(self.address, METRICS_TIMEOUT_SECONDS) as connection:
             connection.sendall(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
             text = connection.makefile(encoding="utf-8").read()
         values = dict(re.findall(r"^weft_(\w+) (\S+)$", text, re.MULTILINE))
-        return {counter: int(float(values[metric])) for metric, counter in COUNTERS_BY_METRIC.items()}
+        counters = {counter: int(float(values[metric])) for metric, counter in COUNTERS_BY_METRIC.items()}
+        return {**counters, "metrics_time": round(time.time(), 2)}
 
-    def read_counters(self) -> dict[str, int]:
+    def read_counters(self) -> dict[str, float]:
         """Returns the last metrics, and the cumulative milliseconds of each group of threads."""
         counters: Counter[str] = Counter()
         for directory in (self.process_directory / "task").iterdir():

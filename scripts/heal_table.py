@@ -10,6 +10,8 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from heal_sampler import COUNTERS_BY_METRIC
+
 STORED_SHARES = (0.1, 0.5, 0.95)
 SECONDS_BEFORE_HEAL = 10
 LAST_SERVER_COUNT = 8
@@ -19,27 +21,36 @@ LAST_SERVER_COUNT = 8
 class Series:
     """The counters of one server and its host over time. Time 0 is the heal, on that host's clock."""
 
-    times: list[float] = field(default_factory=list)
-    samples: list[dict[str, int]] = field(default_factory=list)
+    points_by_name: dict[str, list[tuple[float, float]]] = field(default_factory=lambda: defaultdict(list))
+
+    def add_value(self, name: str, seconds: float, value: float) -> None:
+        points = self.points_by_name[name]
+        if not points or seconds > points[-1][0]:
+            points.append((seconds, value))
 
     def get_value(self, name: str, seconds: float) -> float:
         """Interpolates between the two nearest samples."""
-        index = min(max(bisect.bisect(self.times, seconds), 1), len(self.times) - 1)
-        first, second = self.samples[index - 1].get(name, 0), self.samples[index].get(name, 0)
-        share = (seconds - self.times[index - 1]) / (self.times[index] - self.times[index - 1])
-        return first + (second - first) * share
+        points = self.points_by_name[name]
+        index = bisect.bisect(points, (seconds, math.inf))
+        if index == 0:
+            return 0
+        if index == len(points):
+            return points[-1][1]
+        (first_seconds, first), (second_seconds, second) = points[index - 1], points[index]
+        return first + (second - first) * (seconds - first_seconds) / (second_seconds - first_seconds)
 
     def get_increase(self, name: str, end_seconds: float, start_seconds: float = 0) -> float:
         return self.get_value(name, end_seconds) - self.get_value(name, start_seconds)
 
     def count_stored_events(self, end_seconds: float) -> float:
-        # The metrics are up to a second old.
+        # The first metrics that show the end are read up to a second after it.
         return self.get_increase("events", end_seconds + 1)
 
     def find_progress_seconds(self, share: float, end_seconds: float) -> float:
         expected_count = share * self.count_stored_events(end_seconds)
         times = (step / 10 for step in range(int(end_seconds * 10) + 12))
-        return next(seconds for seconds in times if self.get_increase("events", seconds) >= expected_count)
+        reached = next(seconds for seconds in times if self.get_increase("events", seconds) >= expected_count)
+        return min(reached, end_seconds)
 
     def split_loop_seconds(self, end_seconds: float) -> dict[str, float]:
         def get_seconds(name: str) -> float:
@@ -72,8 +83,9 @@ def read_series(directories: list[Path]) -> dict[int, Series]:
         with gzip.open(directory / "samples.jsonl.gz", "rt") as lines:
             for sample in map(json.loads, lines):
                 for index, counters in sample["servers"].items():
-                    series_by_index[int(index)].times.append(sample["time"] - heal_time)
-                    series_by_index[int(index)].samples.append({**counters, **sample["host"]})
+                    for name, value in {**counters, **sample["host"]}.items():
+                        read_time = counters["metrics_time"] if name in COUNTERS_BY_METRIC.values() else sample["time"]
+                        series_by_index[int(index)].add_value(name, read_time - heal_time, value)
     return series_by_index
 
 
