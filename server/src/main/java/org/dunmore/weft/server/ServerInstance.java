@@ -204,7 +204,12 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         driver = newDriver;
         node.setPacketRoundTrips(newDriver::measureRoundTripMillis);
         newDriver.requestPoll();
-        new LoadSampler(eventLoop, pollInterval, () -> sampleCatchUp(node), node::setSendIntervalMillis)
+        new LoadSampler(
+                        eventLoop,
+                        pollInterval,
+                        () -> sampleCatchUp(node),
+                        node::isBatching,
+                        node::setSendIntervalMillis)
                 .startSampling();
         if (!committer.isStorageAvailable()) {
             onAvailabilityChanged(false);

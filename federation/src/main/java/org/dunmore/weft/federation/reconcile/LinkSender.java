@@ -80,6 +80,7 @@ final class LinkSender {
     void recordReceived(LogRange range, IntList otherPositions) {
         if (outbound != null) {
             outbound.recordReceived(range, otherPositions);
+            streams.recordImport(outbound);
         }
     }
 

@@ -112,6 +112,10 @@ public final class Replicator {
         return lastAppendMillis;
     }
 
+    public boolean isBatching() {
+        return shared.appendRate.isBusy(context.scheduler().getNow());
+    }
+
     /** Returns when part of a large gap last arrived in any room. */
     public long getLastBulkMillis() {
         return shared.lastGapPackMillis;

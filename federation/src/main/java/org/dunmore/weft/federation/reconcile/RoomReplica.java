@@ -21,6 +21,7 @@ import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.DirectPack;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,8 @@ public final class RoomReplica {
         timer = new UpdateTimer(scheduler, this::updateLinks);
         importer = new RoomImporter(local, refreshBudget, () -> owner.mayAuthor(room));
         inboundStreams = new InboundStreams(local, timer, importer, fetchScheduler, peers.getSites(), shared);
-        outboundStreams = new OutboundStreams(local, timer, fetchScheduler, shared.packCompactor);
+        outboundStreams = new OutboundStreams(
+                local, timer, fetchScheduler, shared.packCompactor, shared.appendRate, this::isParent);
         dissemination = owner.createDissemination(this);
         fetcher = new RoomFetcher(fetchScheduler, dissemination, local, inboundStreams, links);
         refreshRights();
@@ -301,7 +303,8 @@ public final class RoomReplica {
         if (refreshDue) {
             refreshRights();
         }
-        outboundStreams.wakeStreams();
+        shared.appendRate.recordAppend(scheduler.getNow());
+        outboundStreams.publishEvents();
         packs.scheduleBuild();
         directSenders.handleLogGrowth();
         timer.wakeAfterAppend(fetchScheduler.hasRecentGapPack(scheduler.getNow()));
@@ -336,7 +339,11 @@ public final class RoomReplica {
     private void handleSynced() {
         packs.scheduleBuild();
         directSenders.handleLogGrowth();
-        outboundStreams.wakeStreams();
+        outboundStreams.publishEvents();
+    }
+
+    private boolean isParent(Peer peer) {
+        return getLink(peer).getState().getOwnMode() == LinkMode.EAGER;
     }
 
     private void refreshRights() {

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.AppendRate;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
@@ -16,6 +17,7 @@ final class SharedResources {
     final UnprovenErasures unprovenErasures;
     final PackCompactor packCompactor = new PackCompactor();
     final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
+    final AppendRate appendRate = new AppendRate();
     final PartialPacks partialPacks = new PartialPacks();
 
     final Map<Peer, Demotion> latestDemotions = new HashMap<>();

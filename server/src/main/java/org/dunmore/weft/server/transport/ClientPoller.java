@@ -59,6 +59,31 @@ final class ClientPoller implements IoHandlerContext {
         return handler.run(this);
     }
 
+    /** Like {@link #pollSockets}, but blocks until {@code dueNanos} of {@link System#nanoTime} if {@code loop} has no task. */
+    int awaitSockets(IoHandlerContext loop, long dueNanos) {
+        return handler.run(new IoHandlerContext() {
+            @Override
+            public boolean canBlock() {
+                return loop.canBlock();
+            }
+
+            @Override
+            public long delayNanos(long currentTimeNanos) {
+                return Math.max(0, dueNanos - System.nanoTime());
+            }
+
+            @Override
+            public long deadlineNanos() {
+                return dueNanos;
+            }
+        });
+    }
+
+    /** Ends {@link #awaitSockets}. Thread-safe. */
+    void wakeUp() {
+        handler.wakeup();
+    }
+
     void close() {
         handler.destroy();
     }

@@ -25,15 +25,21 @@ public final class LoadSampler {
     private final EventLoop eventLoop;
     private final PollInterval interval;
     private final BooleanSupplier catchingUp;
+    private final BooleanSupplier batching;
     private final LongConsumer sendIntervalListener;
 
     private record Sample(long timeNanos, long runNanos, long waitNanos) {}
 
     public LoadSampler(
-            EventLoop eventLoop, PollInterval interval, BooleanSupplier catchingUp, LongConsumer sendIntervalListener) {
+            EventLoop eventLoop,
+            PollInterval interval,
+            BooleanSupplier catchingUp,
+            BooleanSupplier batching,
+            LongConsumer sendIntervalListener) {
         this.eventLoop = eventLoop;
         this.interval = interval;
         this.catchingUp = catchingUp;
+        this.batching = batching;
         this.sendIntervalListener = sendIntervalListener;
     }
 
@@ -58,6 +64,7 @@ public final class LoadSampler {
             double periodNanos = (double) (sample.timeNanos - previous.timeNanos);
             double runShare = (sample.runNanos - previous.runNanos) / periodNanos;
             boolean isCatchingUp = catchingUp.getAsBoolean();
+            interval.setBatching(batching.getAsBoolean());
             interval.recordSample(runShare, (sample.waitNanos - previous.waitNanos) / periodNanos, isCatchingUp);
             sendIntervalListener.accept(interval.getSendIntervalMillis());
             if (runShare < IDLE_RUN_SHARE && !isCatchingUp && interval.getNanos() == 0) {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Polls the sockets at most once in each {@link PollInterval}, as a network card moderates its interrupts. In between,
- * the event loop runs its tasks or sleeps. A task from another thread ends that sleep; input and timers do not.
+ * the event loop runs its tasks or sleeps. A task from another thread ends that sleep, and so does a client once its own
+ * interval is over. Peers and timers do not.
  */
 final class PacedIoHandler implements IoHandler {
     private final IoHandler delegate;
@@ -28,22 +29,35 @@ final class PacedIoHandler implements IoHandler {
     @Override
     public int run(IoHandlerContext context) {
         interval.recordPoll();
-        if (getRemainingNanos() > 0 && context.canBlock()) {
-            LockSupport.parkNanos(getRemainingNanos());
+        if (getClientDelayNanos() > 0 && context.canBlock()) {
+            LockSupport.parkNanos(getClientDelayNanos());
         }
-        if (getRemainingNanos() > 0) {
+        if (getClientDelayNanos() > 0) {
             return 0;
         }
         lastClientPollNanos = System.nanoTime();
-        if (lastClientPollNanos - lastPollNanos < interval.getNanos()) {
+        long dueNanos = lastPollNanos + interval.getNanos();
+        if (lastClientPollNanos - dueNanos >= 0) {
+            return pollAllSockets(context);
+        }
+        if (!context.canBlock() || context.delayNanos(lastClientPollNanos) == 0) {
             return clients.pollSockets();
         }
-        lastPollNanos = lastClientPollNanos;
-        return delegate.run(context);
+        int readyCount = clients.awaitSockets(context, dueNanos);
+        // The wake-up costs more than a poll, so the peers share it after half of their interval.
+        boolean sharesWakeUp = dueNanos - System.nanoTime() < interval.getNanos() / 2;
+        return readyCount + (sharesWakeUp ? pollAllSockets(clients) : 0);
+    }
+
+    private int pollAllSockets(IoHandlerContext context) {
+        int readyCount = delegate.run(context);
+        lastPollNanos = System.nanoTime();
+        return readyCount;
     }
 
     @Override
     public void wakeup() {
+        clients.wakeUp();
         delegate.wakeup();
         if (!Thread.currentThread().equals(loopThread)) {
             LockSupport.unpark(loopThread);
@@ -77,9 +91,7 @@ final class PacedIoHandler implements IoHandler {
         return delegate.isCompatible(handleType);
     }
 
-    private long getRemainingNanos() {
-        long now = System.nanoTime();
-        return Math.min(
-                lastPollNanos + interval.getNanos() - now, lastClientPollNanos + interval.getClientNanos() - now);
+    private long getClientDelayNanos() {
+        return lastClientPollNanos + interval.getClientNanos() - System.nanoTime();
     }
 }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.transport;
 
 import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.federation.runtime.AppendRate;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
@@ -17,6 +18,9 @@ public final class PollInterval {
     /** The interval of a saturated loop while a gap arrives. It applies only to peers. */
     private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** The interval for peers while the server {@linkplain AppendRate batches live events}. Each hop adds half of it on average. */
+    private static final long BATCHING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     /** What is added for a loop that only waits for a core. Other processes then delay messages in any case. */
     private static final long STARVED_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
@@ -28,10 +32,6 @@ public final class PollInterval {
 
     /** The hops of a large room use the rest of those 50 ms. */
     private static final long MIN_RESPONSE_MILLIS = 10;
-
-    // The longest interval of responses outside a catch-up, and the utilization from which it applies.
-    private static final long BUSY_RESPONSE_MILLIS = 30;
-    private static final double BUSY_UTILIZATION = 0.2;
 
     private static final int POLLS_PER_RESPONSE = 3;
 
@@ -61,7 +61,7 @@ public final class PollInterval {
     private double meanRunShare;
     private int remainingHealSampleCount;
     private long slackMillis;
-    private long busyResponseMillis;
+    private boolean isBatching;
     private long nanos;
     private long clientNanos;
     private Runnable activityListener = () -> {};
@@ -95,7 +95,11 @@ public final class PollInterval {
 
     /** Returns how long the next batch of responses may wait if all its events are recent. */
     public long getMaxResponseIntervalMillis() {
-        return Math.max(getMinResponseIntervalMillis(), busyResponseMillis);
+        return Math.max(getMinResponseIntervalMillis(), isBatching ? AppendRate.BATCH_MILLIS : 0);
+    }
+
+    public void setBatching(boolean value) {
+        isBatching = value;
     }
 
     /** Returns the least time between two batches of live events to one peer. */
@@ -117,9 +121,8 @@ public final class PollInterval {
         double loadNanos =
                 catchingUp ? CATCH_UP_NANOS * utilization : SATURATED_NANOS * scaleExcess(utilization, MIN_UTILIZATION);
         double starvedNanos = STARVED_NANOS * scaleExcess(meanWaitShare, MIN_WAIT_SHARE);
-        nanos = (long) (loadNanos + starvedNanos);
+        nanos = (long) (Math.max(loadNanos, isBatching ? BATCHING_NANOS : 0.0) + starvedNanos);
         clientNanos = (long) (Math.min(loadNanos, (double) SATURATED_NANOS) + starvedNanos);
-        busyResponseMillis = (long) (BUSY_RESPONSE_MILLIS * Math.min(1, utilization / BUSY_UTILIZATION));
         double starvation = scaleExcess(meanWaitShare / STARVED_WAIT_SHARE, MIN_WAIT_SHARE / STARVED_WAIT_SHARE);
         remainingHealSampleCount = catchingUp ? HEAL_SAMPLE_COUNT : Math.max(0, remainingHealSampleCount - 1);
         double overload = remainingHealSampleCount > 0

@@ -35,6 +35,15 @@ class PollIntervalTest implements IoHandlerContext {
     }
 
     @Test
+    void batchingDelaysPeersButNoClient() {
+        interval.setBatching(true);
+        assertThat(sampleMillis(0.1, 0, false)).isEqualTo(20);
+        assertThat(interval.getClientNanos()).isZero();
+        interval.setBatching(false);
+        assertThat(sampleMillis(0.1, 0, false)).isZero();
+    }
+
+    @Test
     void growsOnlyWithSustainedStarvation() {
         assertThat(sampleMillis(0.1, 0.9, false)).isEqualTo(4);
         for (int index = 0; index < 40; index++) {
@@ -101,7 +110,7 @@ class PollIntervalTest implements IoHandlerContext {
                 && !Files.readString(statisticsFile).startsWith("0 0 0"));
         EventLoop eventLoop = Sockets.createEventLoop(interval);
         try {
-            eventLoop.execute(new LoadSampler(eventLoop, interval, () -> true, _ -> {})::startSampling);
+            eventLoop.execute(new LoadSampler(eventLoop, interval, () -> true, () -> false, _ -> {})::startSampling);
             long nanos = 0;
             while (nanos == 0) {
                 nanos = eventLoop.submit(interval::getNanos).get();
@@ -161,7 +170,8 @@ class PollIntervalTest implements IoHandlerContext {
             while (pollCount == 0) {
                 handler.run(this);
             }
-            assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(interval.getNanos());
+            assertThat(System.nanoTime() - startNanos)
+                    .isGreaterThanOrEqualTo(interval.getNanos() / (pendingTasks ? 1 : 2));
         }
     }
 

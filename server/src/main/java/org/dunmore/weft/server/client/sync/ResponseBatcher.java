@@ -6,6 +6,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.runtime.AppendRate;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.server.transport.PollInterval;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * only selects one of those bounds. See journal/live-cpu.md.
  */
 final class ResponseBatcher {
-    /** Leaves half of the delivery limit for the disk sync and the client. */
-    static final long MAX_EVENT_AGE_MILLIS = 25;
+    /** Covers one batch in the tree, and leaves 100 ms of the delivery limit for the disk sync and the client. */
+    static final long MAX_EVENT_AGE_MILLIS = AppendRate.BATCH_MILLIS + 50;
 
     /** A timer is kept if it is late by less than this. */
     private static final long TIMER_TOLERANCE_MILLIS = 3;

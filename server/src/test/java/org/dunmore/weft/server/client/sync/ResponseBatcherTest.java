@@ -29,29 +29,29 @@ class ResponseBatcherTest implements TimeSource {
 
     @ParameterizedTest
     @CsvSource({
-        "0.0, 1000000, 10",
-        "0.5, 1000000, 25",
-        "0.5, 999990, 15",
-        "0.5, -9223372036854775808, 10",
-        "0.5, 9223372036854775807, 30"
+        "false, 1000000, 10",
+        "true, 1000000, 100",
+        "true, 999890, 40",
+        "true, -9223372036854775808, 10",
+        "true, 9223372036854775807, 100"
     })
-    void releasesAllChecksWhenTheOldestEventIsDue(double utilization, long originTimestamp, long expectedMillis) {
-        interval.recordSample(utilization, 0, false);
+    void releasesAllChecksWhenTheOldestEventIsDue(boolean isBatching, long originTimestamp, long expectedMillis) {
+        interval.setBatching(isBatching);
         addCheck();
         advanceClock(5);
         batcher.recordEvent(originTimestamp);
         addCheck();
-        advanceClock(50);
+        advanceClock(120);
         assertThat(releaseTimes).containsExactly(expectedMillis, expectedMillis);
     }
 
     @Test
     void holdsOnlyPollsWithARecentResponseAndADistantDeadline() {
-        interval.recordSample(0.5, 0, false);
-        assertThat(batcher.holdsPoll(-29, 1000)).isTrue();
-        assertThat(batcher.holdsPoll(-30, 1000)).isFalse();
+        interval.setBatching(true);
+        assertThat(batcher.holdsPoll(-99, 1000)).isTrue();
+        assertThat(batcher.holdsPoll(-100, 1000)).isFalse();
         assertThat(batcher.holdsPoll(Long.MIN_VALUE, 1000)).isFalse();
-        assertThat(batcher.holdsPoll(0, 30)).isFalse();
+        assertThat(batcher.holdsPoll(0, 100)).isFalse();
     }
 
     @Override
