@@ -64,8 +64,8 @@ final class BackgroundIndexer {
             SyncRoom syncRoom = services.registry().getRoom(room.getNumber());
             var _ = services.timeline()
                     .workQueue()
-                    .runSlices(
-                            () -> room.isDeleted() || isPostponed.getAsBoolean() || syncRoom.indexSlice() ? room : null)
+                    .runSlices(() ->
+                            room.isDeleted() || isPostponed.getAsBoolean() || syncRoom.indexSlice(true) ? room : null)
                     .whenComplete((_, _) -> activeRooms.remove(room));
         }
     }

@@ -16,12 +16,12 @@ record SkippedRange(int endPosition, List<Retractions.Retraction> redactions) {
     private static final int MAX_REDACTIONS = 256;
 
     /**
-     * Returns the range from {@code startPosition} to at most {@code endPosition}, or null if {@code deadlineNanos} or a limit of work came before the history
-     * order and the messages were indexed. A later call continues the indexing.
+     * Returns the range from {@code startPosition} to at most {@code endPosition}, or null if {@code deadlineNanos} came before the history
+     * order and the redactions were indexed. A later call continues the indexing.
      */
     static @Nullable SkippedRange findRange(
             SyncRoom room, int startPosition, int endPosition, int heldEndPosition, long deadlineNanos) {
-        while (!room.indexSlice()) {
+        while (!room.indexSlice(false)) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 return null;
             }
@@ -39,11 +39,7 @@ record SkippedRange(int endPosition, List<Retractions.Retraction> redactions) {
             if (room.minTargetsByBlock().getOrDefault(blockIndex, -1) >= heldEndPosition) {
                 continue;
             }
-            MessageBlock block = room.findBlock(blockIndex, endPosition);
-            if (block == null) {
-                return null;
-            }
-            block.redactionTargets.int2IntEntrySet().forEach(entry -> {
+            room.findRedactionTargets(blockIndex, endPosition).int2IntEntrySet().forEach(entry -> {
                 int causePosition = blockStart + entry.getIntKey();
                 if (causePosition >= startPosition
                         && causePosition < endPosition

@@ -6,7 +6,6 @@ import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.client.unread.MessageBlock;
 import org.dunmore.weft.server.client.unread.MessageIndex;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What /sync keeps about a room between requests.
@@ -19,31 +18,33 @@ record SyncRoom(RoomView view, MessageIndex messages, Int2IntMap minTargetsByBlo
     }
 
     /**
-     * Extends the history order, and builds the message blocks of the same events while their part of the log is cached.
+     * Extends the history order, and finds the redactions among the same events while their part of the log is cached.
      * Returns whether the order holds the whole log.
+     *
+     * @param buildsBlocks whether to prepare the unread counts too, which no response may wait for
      */
-    boolean indexSlice() {
+    boolean indexSlice(boolean buildsBlocks) {
         HistoryOrder order = view.getOrder();
         int length = view.getRoom().getLength();
-        int blockIndex = (length - order.getBacklog()) / MessageBlock.CAPACITY;
+        int startIndex = (length - order.getBacklog()) / MessageBlock.CAPACITY;
         boolean isComplete = order.indexSlice();
         int endIndex = (length - order.getBacklog()) / MessageBlock.CAPACITY;
-        // A block of long messages is left to its first reader.
-        while (blockIndex < endIndex && findBlock(blockIndex, length) != null) {
-            blockIndex++;
+        for (int blockIndex = startIndex; blockIndex < endIndex; blockIndex++) {
+            if (buildsBlocks) {
+                // The rest of a block of long messages is left to its first reader.
+                var _ = messages.findBlock(blockIndex * MessageBlock.CAPACITY, length);
+            }
+            var _ = findRedactionTargets(blockIndex, length);
         }
         return isComplete;
     }
 
-    /** See {@link MessageIndex#findBlock}. */
-    @Nullable
-    MessageBlock findBlock(int blockIndex, int endPosition) {
-        MessageBlock block = messages.findBlock(blockIndex * MessageBlock.CAPACITY, endPosition);
-        if (block != null && blockIndex < endPosition / MessageBlock.CAPACITY) {
-            minTargetsByBlock.put(
-                    blockIndex,
-                    block.redactionTargets.values().intStream().min().orElse(Integer.MAX_VALUE));
+    /** See {@link MessageIndex#findRedactionTargets}. */
+    Int2IntMap findRedactionTargets(int blockIndex, int endPosition) {
+        Int2IntMap targets = messages.findRedactionTargets(blockIndex, endPosition);
+        if (blockIndex < endPosition / MessageBlock.CAPACITY) {
+            minTargetsByBlock.put(blockIndex, targets.values().intStream().min().orElse(Integer.MAX_VALUE));
         }
-        return block;
+        return targets;
     }
 }

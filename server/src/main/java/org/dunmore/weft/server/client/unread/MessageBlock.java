@@ -45,7 +45,7 @@ public final class MessageBlock {
     final BitSet threadOffsets = new BitSet(0);
 
     /** For each redaction, in effect or not, the position of its target. */
-    public final Int2IntMap redactionTargets = new Int2IntOpenHashMap(0);
+    final Int2IntMap redactionTargets = new Int2IntOpenHashMap(0);
 
     /** The number of events that have been read. */
     int length;
