@@ -28,6 +28,8 @@ final class ClientTlsHandler extends SslHandler {
     ClientTlsHandler(SSLEngine engine, HttpConnection connection) {
         super(engine, connection::scheduleTask);
         this.connection = connection;
+        // The connection's own timeout covers the handshake, and spares a client that makes progress.
+        setHandshakeTimeoutMillis(0);
     }
 
     @Override

@@ -32,7 +32,6 @@ final class Exchange {
     private ByteBuf body = Unpooled.EMPTY_BUFFER;
 
     private long chunkCreditBytes = FREE_CHUNK_COUNT * MIN_MEAN_CHUNK_BYTES;
-    long streamedBytes;
     boolean keepAlive;
 
     @Nullable

@@ -38,6 +38,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Runnable disconnectListener;
 
     private long lastProgressNanos = System.nanoTime();
+    private long transferredByteCount;
     private boolean awaitingHandler;
     private long responseCount;
     private int unansweredCount;
@@ -83,9 +84,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         close();
     }
 
+    /** Call it periodically. It applies one rule to the handshake, the request, the response and an idle connection. */
     void closeIfTimedOut() {
-        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos);
-        if (!awaitingHandler && elapsedMillis > server.limits.timeoutMillis()) {
+        long nowNanos = System.nanoTime();
+        if (awaitingHandler || !channel.isActive()) {
+            lastProgressNanos = nowNanos;
+            return;
+        }
+        long byteCount = Sockets.countTransferredBytes(channel);
+        if (byteCount != transferredByteCount) {
+            transferredByteCount = byteCount;
+            lastProgressNanos = nowNanos;
+        } else if (TimeUnit.NANOSECONDS.toMillis(nowNanos - lastProgressNanos) > server.limits.timeoutMillis()) {
             close();
         }
     }
@@ -128,16 +138,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return unansweredCount >= MAX_PIPELINED_REQUESTS;
     }
 
-    /** Restarts the timeout. */
-    void recordProgress() {
-        lastProgressNanos = System.nanoTime();
-    }
-
     /** Records that the writer has passed a part of the response to the socket. */
     void recordWrite() {
         awaitingHandler = false;
         disconnectListener = null;
-        recordProgress();
     }
 
     /** Takes ownership of the complete request {@code exchange}. */
@@ -155,7 +159,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         share.tryReserveRequestBytes(-requestBytes);
         share.trySetResponseBytes(0);
         unansweredCount--;
-        recordProgress();
         if (!writer.isKeepAlive()) {
             var _ = channel.close();
         } else if (!waitingExchanges.isEmpty()) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles the requests of one {@link HttpConnection}, and charges their bytes to the client's share. */
 final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
-    /** Reading pauses while a {@link BodySink} buffers this much. Each such amount also restarts the timeout. */
+    /** Reading pauses while a {@link BodySink} buffers this much. */
     private static final int SINK_BUFFER_BYTES = 64 << 10;
 
     final InputThrottle throttle;
@@ -123,7 +123,6 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (connection.isInProgress()) {
             return;
         }
-        connection.recordProgress();
         boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
         if (exchange.refusal != null && (awaitsContinue || (exchange.keepAlive && !exchange.isChunked))) {
             // The client need not send the body. If it does, the body is discarded.
@@ -156,10 +155,6 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (!share.tryReserveRequestBytes(length)) {
             exchange.refusal = ClientShare.createBufferError("request");
             return;
-        }
-        exchange.streamedBytes += length;
-        if (exchange.streamedBytes % SINK_BUFFER_BYTES < length) {
-            connection.recordProgress();
         }
         sinkBufferedBytes += length;
         throttle.setPaused(channel, sinkBufferedBytes >= SINK_BUFFER_BYTES);

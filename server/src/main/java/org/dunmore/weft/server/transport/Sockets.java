@@ -49,6 +49,11 @@ public final class Sockets {
         var _ = first != null ? first.close() : channel.close();
     }
 
+    /** Returns a number that grows whenever the other end of the open {@code channel} sends or acknowledges a byte. */
+    public static long countTransferredBytes(Channel channel) {
+        return TcpInfo.countTransferredBytes(channel);
+    }
+
     static long getNowMicros() {
         return System.nanoTime() / 1000;
     }

@@ -26,8 +26,18 @@ record TcpInfo(
     private static final RawUnixChannelOption OPTION =
             new RawUnixChannelOption("RAW_TCP_INFO", TcpOptions.IPPROTO_TCP, 11, 232);
 
+    /** Returns the sum of the bytes that the other end has sent and acknowledged. */
+    static long countTransferredBytes(Channel channel) {
+        ByteBuffer info = readStruct(channel);
+        return info.getLong(120) + info.getLong(128);
+    }
+
+    private static ByteBuffer readStruct(Channel channel) {
+        return channel.config().getOption(OPTION).clear().order(ByteOrder.nativeOrder());
+    }
+
     static TcpInfo read(Channel channel) {
-        ByteBuffer info = channel.config().getOption(OPTION).clear().order(ByteOrder.nativeOrder());
+        ByteBuffer info = readStruct(channel);
         return new TcpInfo(
                 info.getInt(80),
                 info.getInt(24),
