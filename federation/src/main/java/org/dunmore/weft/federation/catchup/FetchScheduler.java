@@ -17,6 +17,7 @@ public final class FetchScheduler {
     /**
      * A peer without a stream, whose events have been missing since it announced them at {@code missingSinceMillis}.
      *
+     * @param atCamp see {@link Situation#atCamp}
      * @param rank see {@link Situation#rank}
      * @param onlyPath whether no other source can be expected to deliver them
      * @param unusedLink whether the room expects a gap from other sites, and not over the link from this peer
@@ -24,11 +25,14 @@ public final class FetchScheduler {
     public record Candidate(
             FetchSource source,
             Relation relation,
+            boolean atCamp,
             int rank,
             long missingSinceMillis,
             boolean onlyPath,
             boolean unusedLink) {}
 
+    private final StoredBacklog storedBacklog;
+    private final StoredBacklog.RoomCount storedCount = new StoredBacklog.RoomCount();
     private @Nullable FetchSource lastStartedSource;
     private long lastGapPackMillis = Scheduler.DISTANT_PAST;
     private final Backoff slowFetchBackoff =
@@ -38,6 +42,16 @@ public final class FetchScheduler {
     private long lastSlowReportMillis = Scheduler.DISTANT_PAST;
     private long packIntervalMillis;
     private int eventBytes = GapSize.TYPICAL_EVENT_BYTES;
+
+    /** {@code storedBacklog} is shared by all rooms of the server. */
+    public FetchScheduler(StoredBacklog storedBacklog) {
+        this.storedBacklog = storedBacklog;
+    }
+
+    /** Records a stored pack of {@code byteCount} that may have preceded the gaps of other rooms. */
+    public void recordBacklogPack(int byteCount, long now) {
+        storedBacklog.recordPack(storedCount, byteCount, now);
+    }
 
     /** Records a large pack with new events. */
     public void recordGapPack(long now) {
@@ -142,6 +156,7 @@ public final class FetchScheduler {
                                 && estimate.getMissingCount() * eventBytes >= GapSize.LARGE_BYTES
                                 && estimate.estimateRemainingMillis(now) > FetchPolicy.MAX_WAIT_MILLIS),
                 candidate.source.checkLinkBusy(now),
+                candidate.atCamp,
                 peer.getPeriodMillis(),
                 hasRecentGapPack(now) ? packIntervalMillis : 0);
         boolean largeGap = target != null || (peer.isShared() && now - lastReportMillis < FetchPolicy.MAX_WAIT_MILLIS);
@@ -151,18 +166,37 @@ public final class FetchScheduler {
         long endMillis = now - (relayMayPause && situation.report() != Report.SLOW_LINK ? RELAY_PAUSE_MILLIS : 0);
         long storedMillis =
                 target == null ? lastGapPackMillis : Math.min(lastGapPackMillis, target.getLastProgressMillis());
+        long queuedMillis = Math.max(lastBusyMillis, getQueuedUntilMillis(candidate, target, situation.report()));
         long progressMillis = candidate.relation == Relation.OFFER
                 ? storedMillis
-                : Math.max(storedMillis, Math.max(candidate.missingSinceMillis, lastBusyMillis));
+                : Math.max(storedMillis, Math.max(candidate.missingSinceMillis, queuedMillis));
         if ((candidate.onlyPath && situation.report() != Report.SLOW_LINK)
                 || endMillis - progressMillis >= FetchPolicy.getStallTimeoutMillis(situation)) {
             return candidate.relation == Relation.OFFER ? FetchReason.OFFER : FetchReason.STALLED_SOURCE;
         }
-        return endMillis - candidate.missingSinceMillis >= FetchPolicy.getSlowTimeoutMillis(situation, remainingMillis)
-                        && now - lastBusyMillis >= peer.getPeriodMillis()
+        // On a busy link a gap is slow for as long as others precede it.
+        long slowSinceMillis =
+                Math.max(candidate.missingSinceMillis, situation.linkBusy() ? queuedMillis : Scheduler.DISTANT_PAST);
+        return endMillis - slowSinceMillis >= FetchPolicy.getSlowTimeoutMillis(situation, remainingMillis)
+                        && now - queuedMillis >= peer.getPeriodMillis()
                         && (!peer.isShared() || now >= slowFetchBackoff.getEndMillis())
                 ? FetchReason.SLOW_SOURCE
                 : null;
+    }
+
+    /**
+     * Returns until when the gaps of other rooms, which share the link and the CPU, explain the wait of a reported gap. A neighbor is
+     * the path around a false report, so its own statement gives the gap's size. A peer that is only connected states none.
+     */
+    private long getQueuedUntilMillis(Candidate candidate, @Nullable FetchTarget target, Report report) {
+        if (report == Report.NONE) {
+            return Scheduler.DISTANT_PAST;
+        }
+        GapEstimate estimate = target == null && candidate.relation == Relation.CONNECTED ? reportedGap : target;
+        return storedBacklog.getQueuedUntilMillis(
+                storedCount,
+                estimate == null ? 0 : estimate.getMissingCount() * eventBytes,
+                candidate.missingSinceMillis);
     }
 
     /** A report outlasts its end by a period, because a change of the source interrupts it. */

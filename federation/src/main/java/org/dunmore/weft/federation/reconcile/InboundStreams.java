@@ -77,6 +77,10 @@ final class InboundStreams {
         }
     }
 
+    boolean isAtRemoteCamp(Peer peer) {
+        return peer.isShared() && sites.getSiteSize(peer) <= SiteMap.MAX_CAMP_SIZE;
+    }
+
     int countServersOnLinkTo(Peer peer) {
         return peer.isShared() ? sites.getOwnSiteSize() : 1;
     }

@@ -75,8 +75,7 @@ final class RoomFetcher implements Subscription.Listener {
     }
 
     /** Starts the fetches and requests the ranges that are due, and returns whether any announced event is still missing. */
-    boolean updateFetches(
-            Collection<RoomLink> links, long lastStallMillis, long lastBusyMillis, boolean gapReported, long now) {
+    boolean updateFetches(Collection<RoomLink> links, long lastStallMillis, boolean gapReported, long now) {
         if (gapReported) {
             scheduler.recordGapReport(
                     local.room().getLength(),
@@ -129,6 +128,7 @@ final class RoomFetcher implements Subscription.Listener {
                 .thenComparingInt(
                         candidate -> tree.getRankInSite(candidate.source().getPeer()))
                 .thenComparingInt(candidate -> candidate.source().getPeer().getDistanceClass()));
+        long lastBusyMillis = gapReported && streams.hasQueuedPacks() ? now : lastStallMillis;
         scheduler.startFetch(candidates, lastBusyMillis, streams.getLastSpuriousFetchMillis(), now);
         return anyMissing;
     }
@@ -145,6 +145,7 @@ final class RoomFetcher implements Subscription.Listener {
         return new Candidate(
                 source,
                 relation,
+                streams.isAtRemoteCamp(peer),
                 relation == Relation.BRIDGE && !gapReported ? Math.min(rank, MAX_BRIDGE_RANK) : rank,
                 getWaitStartMillis(peer, missingSinceMillis),
                 soleContact || (usable && source.hasTarget() && hasSlowStart(peer) && isGapSourceSilent(gapReported)),
@@ -228,6 +229,11 @@ final class RoomFetcher implements Subscription.Listener {
                 subscription.pauseBacklog();
             }
         }
+    }
+
+    @Override
+    public void handleBacklogPack(int byteCount, long now) {
+        scheduler.recordBacklogPack(byteCount, now);
     }
 
     /** Ends the fetches from other sites once the servers of this site have delivered more of their events. */

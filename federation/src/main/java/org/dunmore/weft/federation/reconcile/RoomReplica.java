@@ -65,7 +65,7 @@ public final class RoomReplica {
     private final UpdateTimer timer;
     private final OutboundStreams outboundStreams;
     private final InboundStreams inboundStreams;
-    private final FetchScheduler fetchScheduler = new FetchScheduler();
+    private final FetchScheduler fetchScheduler;
     private final RefreshBudget refreshBudget = new RefreshBudget();
     private final PackStore packs;
     private final DirectSenders directSenders;
@@ -77,6 +77,7 @@ public final class RoomReplica {
         this.owner = owner;
         this.peers = peers;
         this.shared = shared;
+        fetchScheduler = new FetchScheduler(shared.storedBacklog);
         this.context = context;
         this.room = room;
         scheduler = context.scheduler();
@@ -389,15 +390,6 @@ public final class RoomReplica {
         return Math.max(scheduler.getLastStallEndMillis(), shared.storageOutageEndMillis);
     }
 
-    /** Rooms that catch up together share the CPU of this server and of its neighbors. */
-    private long getLastBusyMillis(boolean gapReported) {
-        if (gapReported && hasQueuedPacks()) {
-            return scheduler.getNow();
-        }
-        boolean otherRoomIsAhead = gapReported && shared.lastGapPackMillis > getLastBulkMillis();
-        return Math.max(getLastStallMillis(), otherRoomIsAhead ? shared.lastGapPackMillis : Scheduler.DISTANT_PAST);
-    }
-
     private void updateLinks() {
         long now = scheduler.getNow();
         if (room.isDeleted()) {
@@ -412,8 +404,7 @@ public final class RoomReplica {
         List<RoomLink> currentLinks = new ArrayList<>(fullUpdate ? links.values() : activeLinks);
         boolean gapReported = isGapReported();
         if (shared.isStorageAvailable()
-                && fetcher.updateFetches(
-                        currentLinks, getLastStallMillis(), getLastBusyMillis(gapReported), gapReported, now)) {
+                && fetcher.updateFetches(currentLinks, getLastStallMillis(), gapReported, now)) {
             nextMillis = Math.min(
                     nextMillis, gapReported ? now + UpdateTimer.BUSY_INTERVAL_MILLIS : scheduler.getNextTickMillis());
         }

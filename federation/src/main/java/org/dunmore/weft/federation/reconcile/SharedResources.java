@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.reconcile;
 import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.collection.SizedCache;
+import org.dunmore.weft.federation.catchup.StoredBacklog;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.AppendRate;
@@ -20,6 +21,7 @@ final class SharedResources {
     final AppendRate appendRate = new AppendRate();
     final PartialPacks partialPacks = new PartialPacks();
 
+    final StoredBacklog storedBacklog = new StoredBacklog();
     final Map<Peer, Demotion> latestDemotions = new HashMap<>();
 
     /** When a large pack with new events was last stored in any room. */

@@ -57,6 +57,9 @@ public final class Subscription implements InboundStream.Listener {
         /** Handles a large pack from {@code peer}, with {@code eventCount} new events of {@code eventBytes} on average. */
         void handleGapPack(Peer peer, int eventCount, int eventBytes, long now);
 
+        /** Handles a pack of {@code byteCount} with new events that is large, or belongs to the backlog of a new stream. */
+        void handleBacklogPack(int byteCount, long now);
+
         /** Handles the first new events of a fetch from {@code peer}. */
         void handleFirstFetchedEvents(Peer peer);
 
@@ -375,6 +378,9 @@ public final class Subscription implements InboundStream.Listener {
 
         boolean gapPack = byteCount >= PackSizes.MIN_GAP_PACK_BYTES;
         stream.recordPack(useful, byteCount);
+        if (useful && (gapPack || !stream.isCaughtUp())) {
+            listener.handleBacklogPack(byteCount, now);
+        }
         if (useful && gapPack) {
             peer.recordGapPack(now);
             listener.handleGapPack(peer, newCount, byteCount / eventCount, now);

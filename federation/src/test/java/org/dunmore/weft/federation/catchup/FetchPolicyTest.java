@@ -6,6 +6,7 @@ import org.dunmore.weft.federation.catchup.FetchPolicy.Relation;
 import org.dunmore.weft.federation.catchup.FetchPolicy.Report;
 import org.dunmore.weft.federation.catchup.FetchPolicy.Situation;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,9 +36,18 @@ class FetchPolicyTest {
             boolean linkBusy,
             long packIntervalMillis,
             long expectedMillis) {
-        Situation situation = new Situation(relation, report, rank, large, linkBusy, PERIOD_MILLIS, packIntervalMillis);
+        Situation situation =
+                new Situation(relation, report, rank, large, linkBusy, true, PERIOD_MILLIS, packIntervalMillis);
 
         assertThat(FetchPolicy.getStallTimeoutMillis(situation)).isEqualTo(expectedMillis);
+    }
+
+    @Test
+    void reportDelaysAFetchFromALargeSiteByThirtySecondsOnABusyLink() {
+        Situation situation =
+                new Situation(Relation.NEIGHBOR, Report.SLOW_LINK, 1, false, true, false, PERIOD_MILLIS, 0);
+
+        assertThat(FetchPolicy.getStallTimeoutMillis(situation)).isEqualTo(30_000 + PERIOD_MILLIS);
     }
 
     @ParameterizedTest
@@ -52,7 +62,7 @@ class FetchPolicyTest {
             """)
     void computesTheTimeoutOfASlowGap(
             Relation relation, int rank, boolean linkBusy, long remainingMillis, long expectedMillis) {
-        Situation situation = new Situation(relation, Report.GAP, rank, true, linkBusy, PERIOD_MILLIS, 0);
+        Situation situation = new Situation(relation, Report.GAP, rank, true, linkBusy, false, PERIOD_MILLIS, 0);
 
         assertThat(FetchPolicy.getSlowTimeoutMillis(situation, remainingMillis))
                 .isEqualTo(expectedMillis < 0 ? Scheduler.NEVER : expectedMillis);

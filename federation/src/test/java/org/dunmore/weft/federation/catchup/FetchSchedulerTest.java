@@ -8,7 +8,7 @@ class FetchSchedulerTest {
     /** The plan of a gap's ranges divides by the result. */
     @Test
     void eventOfAPackWithLessThanAByteForEachCountsAsOneByte() {
-        FetchScheduler scheduler = new FetchScheduler();
+        FetchScheduler scheduler = new FetchScheduler(new StoredBacklog());
 
         scheduler.setEventBytes(0);
 
