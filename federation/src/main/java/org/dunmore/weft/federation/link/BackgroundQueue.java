@@ -45,10 +45,11 @@ public final class BackgroundQueue implements OutboundWork {
     }
 
     @Override
-    public int getPriority() {
+    public Priority getPriority() {
         return scheduler.getNow() >= deadlineMillis
-                ? LIVE
-                : BACKGROUND + entries.stream().mapToInt(Entry::byteCount).sum();
+                ? Priority.LIVE
+                : Priority.forBackground(
+                        entries.stream().mapToInt(Entry::byteCount).sum());
     }
 
     @Override

@@ -35,7 +35,8 @@ public final class BulkReceiver {
 
     public void handleReport(LinkMessage.Report report) {
         delayMeter.recordArrival(report.clockMillis(), scheduler.getNow());
-        boolean hasWaitingPacks = report.backlogBytes() > 0 && report.priority() < OutboundWork.BACKGROUND;
+        Priority priority = Priority.fromReport(report);
+        boolean hasWaitingPacks = report.backlogBytes() > 0 && !priority.isBackground();
         waitEndMillis = scheduler.getNow() + (hasWaitingPacks ? MAX_WAIT_MILLIS : 0);
         if (report.kind() == Kind.RECEIPT_REQUEST) {
             endpoint.sendLinkMessage(new LinkMessage.Receipt((int) scheduler.getNow()));
@@ -43,7 +44,7 @@ public final class BulkReceiver {
             flow.recordSent(report.sentBytes());
             flow.recordDelivered(report.clockMillis(), report.packetRoundTripMillis());
         }
-        flow.setBacklog(report.priority(), report.kind().requestsGrants() ? report.backlogBytes() : 0);
+        flow.setBacklog(priority, report.kind().requestsGrants() ? report.backlogBytes() : 0);
     }
 
     public void close() {

@@ -8,12 +8,13 @@ import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.LinkMessage;
 import org.dunmore.weft.federation.wire.LinkMessage.Kind;
+import org.dunmore.weft.federation.wire.LinkMessage.Urgency;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the outbound streams of one connection: live ones at once, and the others within the grants of their link. */
 public final class BulkSender implements FairQueue.Worker {
-    /** A gap of this size may overtake a pack that is partly sent. */
+    /** A gap of this size may overtake a pack that is partly sent, and so may an urgent one that fits a chunk. */
     private static final int MAX_OVERTAKING_BYTES = 4096;
 
     /** Far more than a scheduler issues, unless each is for a single packet of a fast link. */
@@ -40,7 +41,7 @@ public final class BulkSender implements FairQueue.Worker {
     private @Nullable OutboundWork burstStream;
 
     private boolean backlogChanged;
-    private LinkMessage.Report lastReport = new LinkMessage.Report(Kind.WAITING, 0, 0, 0, 0, 0);
+    private LinkMessage.Report lastReport = new LinkMessage.Report(Kind.WAITING, 0, 0, 0, 0, 0, Urgency.QUIET);
     private long lastBurstMillis = Scheduler.DISTANT_PAST;
     private @Nullable OutboundWork chunkingStream;
 
@@ -61,9 +62,9 @@ public final class BulkSender implements FairQueue.Worker {
     }
 
     public void addStream(OutboundWork stream) {
-        int priority = endpoint.isOverWan() ? stream.getPriority() : OutboundWork.LIVE;
+        Priority priority = endpoint.isOverWan() ? stream.getPriority() : Priority.LIVE;
         streams.putStream(stream, priority);
-        backlogChanged |= priority != OutboundWork.LIVE;
+        backlogChanged |= !priority.isLive();
     }
 
     public BackgroundQueue getBackgroundQueue() {
@@ -155,10 +156,13 @@ public final class BulkSender implements FairQueue.Worker {
         if (canSendBulk()) {
             long formerSentBytes = endpoint.getSentBytes();
             OutboundWork stream = selectBulkStream();
+            Priority priority = streams.getPriority(stream);
             burstStream = burstEnd == null ? null : stream;
             cost += runStream(stream);
             burstStream = null;
-            burstBytes += (int) (endpoint.getSentBytes() - formerSentBytes);
+            int sentBytes = (int) (endpoint.getSentBytes() - formerSentBytes);
+            streams.recordSentBytes(priority, sentBytes);
+            burstBytes += sentBytes;
         }
         // A stream that holds the right to chunk without having work is encoding its pack, so the burst waits for it.
         if (burstEnd != null
@@ -175,12 +179,17 @@ public final class BulkSender implements FairQueue.Worker {
     }
 
     private OutboundWork selectBulkStream() {
-        return chunkingStream != null
-                        && streams.containsBulkStream(chunkingStream)
-                        && (streams.getBulkPriority() > MAX_OVERTAKING_BYTES
-                                || refusedStreams.contains(streams.getFirstBulkStream()))
+        OutboundWork next = streams.getNextBulkStream();
+        return chunkingStream != null && streams.containsBulkStream(chunkingStream) && !mayOvertake(next)
                 ? chunkingStream
-                : streams.getFirstBulkStream();
+                : next;
+    }
+
+    private boolean mayOvertake(OutboundWork stream) {
+        Priority priority = streams.getPriority(stream);
+        return !priority.isBackground()
+                && priority.remainingBytes() <= (priority.isUrgent() ? PackChunk.MAX_BYTES - 1 : MAX_OVERTAKING_BYTES)
+                && !refusedStreams.contains(stream);
     }
 
     /** A stream without work leaves the queue until it is added again. */
@@ -213,7 +222,8 @@ public final class BulkSender implements FairQueue.Worker {
                 && scheduler.getNow() - lastBurstMillis > endpoint.getMinRoundTripMillis()) {
             // The first bytes after a pause need no grant, which saves a small gap one round trip.
             burstEnd = Kind.DEMAND;
-            burstLimitBytes = DelayWindow.getInitialBytes(OutboundWork.getRemainingBytes(streams.getBulkPriority()));
+            burstLimitBytes =
+                    DelayWindow.getInitialBytes(streams.getBulkPriority().remainingBytes());
         } else if (announcesBacklog) {
             announceBacklog();
         }
@@ -243,7 +253,7 @@ public final class BulkSender implements FairQueue.Worker {
         Kind kind = endpoint.isPeerSiteSmaller() ? Kind.DEMAND : Kind.WAITING;
         if (streams.hasBulkStream()
                 && (lastReport.backlogBytes() == 0
-                        || streams.getBulkPriority() < lastReport.priority() / 2
+                        || streams.getBulkPriority().isFarAheadOf(Priority.fromReport(lastReport))
                         || kind.requestsGrants() != lastReport.kind().requestsGrants())) {
             sendReport(kind);
         }
@@ -252,11 +262,12 @@ public final class BulkSender implements FairQueue.Worker {
     private void sendReport(Kind kind) {
         lastReport = new LinkMessage.Report(
                 kind,
-                streams.getBulkPriority(),
+                streams.getBulkPriority().encodeForReport(),
                 streams.getBacklogBytes(),
                 burstBytes,
                 (int) scheduler.getNow(),
-                kind == Kind.GRANT_END ? Math.max(0, endpoint.measurePacketRoundTripMillis()) : 0);
+                kind == Kind.GRANT_END ? Math.max(0, endpoint.measurePacketRoundTripMillis()) : 0,
+                streams.getBulkPriority().urgency());
         endpoint.sendLinkMessage(lastReport);
     }
 }

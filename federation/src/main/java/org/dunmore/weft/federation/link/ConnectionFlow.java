@@ -26,7 +26,7 @@ final class ConnectionFlow implements LinkScheduler.Flow {
 
     private final ArrayDeque<HeldGrant> sentGrants = new ArrayDeque<>(0);
     private @Nullable LinkScheduler link;
-    private int priority;
+    private Priority priority = Priority.LIVE;
     private int demandBytes;
     private long undeliveredBytes;
     private long lastDeliveredIssueMillis = Scheduler.DISTANT_PAST;
@@ -46,13 +46,12 @@ final class ConnectionFlow implements LinkScheduler.Flow {
     }
 
     /** Sets what the sender has yet to send, including the bytes that the open grants will carry. */
-    void setBacklog(int newPriority, int backlogBytes) {
+    void setBacklog(Priority newPriority, int backlogBytes) {
         priority = newPriority;
-        demandBytes = OutboundWork.getGapPriority(backlogBytes)
+        demandBytes = Math.min(backlogBytes, Priority.MAX_BYTES)
                 - openGrants.stream().mapToInt(held -> held.grant.byteCount).sum();
         if (demandBytes > 0) {
-            LinkScheduler current =
-                    links.getScheduler(endpoint.getLinkName(), inbound, OutboundWork.getRemainingBytes(priority));
+            LinkScheduler current = links.getScheduler(endpoint.getLinkName(), inbound, priority.remainingBytes());
             if (link != null && !link.equals(current)) {
                 link.removeFlow(this);
             }
@@ -122,8 +121,13 @@ final class ConnectionFlow implements LinkScheduler.Flow {
     }
 
     @Override
-    public int getPriority() {
+    public Priority getPriority() {
         return priority;
+    }
+
+    @Override
+    public int getOwnSiteSize() {
+        return endpoint.getOwnSiteSize();
     }
 
     @Override

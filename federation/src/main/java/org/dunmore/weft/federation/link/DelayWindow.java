@@ -105,15 +105,22 @@ final class DelayWindow {
         return now < drainEndMillis ? windowBytes / 2 : windowBytes;
     }
 
-    /** Returns the size of a grant, in whole packets. Each grant costs a small packet in the other direction. */
-    int getGrantBytes() {
+    /**
+     * Returns the size of a grant, in whole packets. Each grant costs a small packet in the other direction.
+     *
+     * @param serverCount how many servers can have a window on the link
+     */
+    int getGrantBytes(int serverCount) {
         // A grant whose own bytes take longer than the target would shrink the window on an empty link.
         double grantCount = Math.clamp(
                 PACING_GAIN * linkRoundTripMillis / Math.max(1, targetMillis),
                 MIN_GRANTS_PER_WINDOW,
                 MAX_GRANTS_PER_WINDOW);
         // A small share of a link needs no small grants, unless the link itself is slow.
-        int minPacketCount = Math.clamp((long) (targetMillis / (2 * packetMillis)), 1, SMALL_GRANT_PACKET_COUNT);
+        // One sample can make a slow link look fast, but the windows of a few servers cannot all be small shares.
+        double linkPacketCount = Math.min(
+                targetMillis / (2 * packetMillis), (double) serverCount * windowBytes / grantCount / PACKET_BYTES);
+        int minPacketCount = Math.clamp((long) linkPacketCount, 1, SMALL_GRANT_PACKET_COUNT);
         return (int) Math.max(minPacketCount, Math.round(windowBytes / grantCount / PACKET_BYTES)) * PACKET_BYTES;
     }
 

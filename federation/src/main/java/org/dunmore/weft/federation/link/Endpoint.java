@@ -20,6 +20,9 @@ public interface Endpoint {
     /** Returns whether this end schedules what it receives, as well as what it sends. */
     boolean isOwnSiteSmaller();
 
+    /** Returns how many servers share this end of the link, this one included. */
+    int getOwnSiteSize();
+
     /** Returns whether the peer lacks most of the directory, and so does not know who shares its link. */
     boolean isPeerNew();
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Divides the window of one direction of one link among this server's connections, the most urgent first. */
 final class LinkScheduler {
-    /** Every grant with this period goes to the flow that has waited longest, since priorities can be a peer's claims. */
+    /** Among urgent rooms and among other gaps, every grant with this period goes to the flow that has waited longest, since priorities can be a peer's claims. */
     private static final int FIFO_GRANT_PERIOD = 4;
 
     /** The windows that one flow may have undelivered. A lost packet holds up two, and all flows together get one more. */
@@ -19,7 +19,9 @@ final class LinkScheduler {
 
     /** The bulk bytes of one connection in this direction. */
     interface Flow {
-        int getPriority();
+        Priority getPriority();
+
+        int getOwnSiteSize();
 
         /** Returns the bytes for which the flow still needs grants. */
         int getDemandBytes();
@@ -63,6 +65,7 @@ final class LinkScheduler {
     private final boolean inbound;
     private final DelayWindow window;
     private final Alarm alarm;
+    private final UrgentShare urgentShare = new UrgentShare();
 
     /** In the order of their last grants. */
     private final SequencedSet<Flow> waitingFlows = new LinkedHashSet<>();
@@ -71,7 +74,8 @@ final class LinkScheduler {
     private final SequencedSet<Grant> lateGrants = new LinkedHashSet<>();
     private long inFlightBytes;
     private long deliveredBytes;
-    private long grantCount;
+    private long urgentGrantCount;
+    private long otherGrantCount;
     private int burstBytes;
     private double nextGrantMillis;
     private long lastGrantMillis;
@@ -154,7 +158,8 @@ final class LinkScheduler {
                 alarm.wakeAt((long) nextGrantMillis);
                 return;
             }
-            int byteCount = Math.min(window.getGrantBytes(), flow.getDemandBytes() + DelayWindow.PACKET_BYTES);
+            int byteCount = Math.min(
+                    window.getGrantBytes(flow.getOwnSiteSize()), flow.getDemandBytes() + DelayWindow.PACKET_BYTES);
             inFlightBytes += byteCount;
             burstBytes = byteCount + (now == lastGrantMillis ? burstBytes : 0);
             // A late timer does not lower the rate.
@@ -164,7 +169,7 @@ final class LinkScheduler {
             grant.formerDeliveredBytes = deliveredBytes;
             inFlightGrants.add(grant);
             waitingFlows.addLast(flow);
-            grantCount++;
+            recordTurn(flow.getPriority(), byteCount);
             lastGrantMillis = now;
             flow.acceptGrant(this, grant);
         }
@@ -185,23 +190,44 @@ final class LinkScheduler {
     }
 
     private static boolean hasGap(@Nullable Flow flow) {
-        return flow != null && flow.getPriority() < OutboundWork.BACKGROUND;
+        return flow != null && !flow.getPriority().isBackground();
     }
 
     /** Selects among the flows whose undelivered grants were all issued after {@code minGrantMillis}. */
     private @Nullable Flow selectFlow(long windowBytes, long minGrantMillis) {
         waitingFlows.removeIf(flow -> flow.getDemandBytes() <= 0);
-        boolean isFifoTurn = grantCount % FIFO_GRANT_PERIOD == FIFO_GRANT_PERIOD - 1;
-        // On such a turn all gaps rank alike, and so does all background work.
-        int divisor = isFifoTurn ? OutboundWork.BACKGROUND : 1;
         Flow selected = null;
         for (Flow flow : waitingFlows) {
             if (flow.getUndeliveredBytes() < MAX_FLOW_WINDOW_COUNT * windowBytes
                     && flow.getOldestGrantMillis() > minGrantMillis
-                    && (selected == null || flow.getPriority() / divisor < selected.getPriority() / divisor)) {
+                    && (selected == null || precedes(flow.getPriority(), selected.getPriority()))) {
                 selected = flow;
             }
         }
         return selected;
+    }
+
+    /** Returns whether {@code priority} takes the next grant ahead of {@code other}, whose flow has waited longer. */
+    private boolean precedes(Priority priority, Priority other) {
+        if (priority.isBackground() != other.isBackground()) {
+            return other.isBackground();
+        }
+        if (priority.isUrgent() != other.isUrgent()) {
+            return priority.isUrgent() == urgentShare.isUrgentTurn();
+        }
+        long grantCount = priority.isUrgent() ? urgentGrantCount : otherGrantCount;
+        return grantCount % FIFO_GRANT_PERIOD != FIFO_GRANT_PERIOD - 1 && priority.compareTo(other) < 0;
+    }
+
+    private void recordTurn(Priority priority, int byteCount) {
+        if (priority.isUrgent()) {
+            urgentGrantCount++;
+        } else {
+            otherGrantCount++;
+        }
+        urgentShare.recordBytes(
+                priority,
+                byteCount,
+                waitingFlows.stream().anyMatch(flow -> flow.getPriority().isOrdinaryGap()));
     }
 }

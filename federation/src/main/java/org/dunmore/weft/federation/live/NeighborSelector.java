@@ -137,9 +137,11 @@ final class NeighborSelector {
         }
     }
 
-    /** Nearly every server is the top member of some small room, so those need a large gap for the highest priority. */
+    /** Nearly every server is the top member of some small room, so those need a large gap or an urgent message for the highest priority. */
     DialPriority getParentPriority() {
-        return topology.isLargeRoom() || GapSize.isLarge(replica.getRoom(), lengthWithParent)
+        return topology.isLargeRoom()
+                        || replica.getRoom().getUrgentPosition() >= lengthWithParent
+                        || GapSize.isLarge(replica.getRoom(), lengthWithParent)
                 ? DialPriority.GAP
                 : DialPriority.REQUIRED;
     }

@@ -37,7 +37,7 @@ final class SiteContacts {
     }
 
     /**
-     * Dials the contacts that have missed a large part of this server's log, and all if {@code largeGapPending}.
+     * Dials the contacts that have missed an urgent message or a large part of this server's log, and all if {@code largeGapPending}.
      * Returns whether any is linked.
      */
     boolean updateContacts(List<List<Peer>> sites, int siteRank, Room room, boolean largeGapPending, long now) {
@@ -58,7 +58,9 @@ final class SiteContacts {
                     contact.lengthWhenConnected = room.getLength();
                 }
                 contacts.put(peer, contact);
-                if (largeGapPending || GapSize.isLarge(room, contact.lengthWhenConnected)) {
+                if (largeGapPending
+                        || GapSize.isLarge(room, contact.lengthWhenConnected)
+                        || room.getUrgentPosition() >= contact.lengthWhenConnected) {
                     contact.leaseEndMillis = now + LEASE_MILLIS;
                     dials.requestConnection(peer, DialPriority.GAP);
                 }

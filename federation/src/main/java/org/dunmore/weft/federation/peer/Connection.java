@@ -715,6 +715,11 @@ public final class Connection {
         }
 
         @Override
+        public int getOwnSiteSize() {
+            return owner.getOwnSiteSize();
+        }
+
+        @Override
         public boolean isPeerNew() {
             return isPeerNew;
         }

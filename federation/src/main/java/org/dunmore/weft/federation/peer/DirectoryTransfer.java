@@ -2,7 +2,8 @@ package org.dunmore.weft.federation.peer;
 
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.dunmore.weft.federation.link.OutboundWork;
+import org.dunmore.weft.federation.link.Priority;
+import org.dunmore.weft.federation.wire.LinkMessage.Urgency;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 
 /** Encodes directory records only as fast as a connection takes them, so that a seed holds no copy for each new server. */
@@ -35,8 +36,8 @@ final class DirectoryTransfer implements Connection.StreamWorker {
 
     /** Many new servers can share a link, so their copies wait for grants, as gaps do. */
     @Override
-    public int getPriority() {
-        return connection.isPeerNew ? OutboundWork.getGapPriority(remainingBytes) : LIVE;
+    public Priority getPriority() {
+        return connection.isPeerNew ? Priority.forGap(Urgency.QUIET, remainingBytes) : Priority.LIVE;
     }
 
     @Override

@@ -20,7 +20,7 @@ import org.dunmore.weft.federation.admission.ServingGuard;
 import org.dunmore.weft.federation.catchup.ChainVector;
 import org.dunmore.weft.federation.catchup.FetchScheduler;
 import org.dunmore.weft.federation.catchup.GapSize;
-import org.dunmore.weft.federation.link.OutboundWork;
+import org.dunmore.weft.federation.link.Priority;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
@@ -64,6 +64,7 @@ final class OutboundStream implements Connection.StreamWorker {
     private final Connection connection;
     private final Subscribe request;
     private final PeerHoldings holdings;
+    private final GapUrgency urgency;
     private long startMillis;
     /** The log's length at the request. A client may have had these events confirmed before they became sendable. */
     private final int requestedLength;
@@ -139,6 +140,7 @@ final class OutboundStream implements Connection.StreamWorker {
         this.connection = connection;
         this.request = request;
         this.holdings = holdings;
+        urgency = new GapUrgency(room, !request.joiningUser().isEmpty());
         requestedLength = room.getLength();
         resumePoint = request.resumePoint();
         creditBytes = request.creditBytes();
@@ -249,18 +251,22 @@ final class OutboundStream implements Connection.StreamWorker {
                 && !connection.hasUnansweredBacklog()
                 && getFirstRange() == null
                 && !GapSize.isLarge(room, cursor)
-                && local.getNow() - fetchScheduler.getLastGapPackMillis()
-                        > connection.getPeer().getPeriodMillis();
+                && !isRelayingGap();
+    }
+
+    private boolean isRelayingGap() {
+        return local.getNow() - fetchScheduler.getLastGapPackMillis()
+                <= connection.getPeer().getPeriodMillis();
     }
 
     @Override
-    public int getPriority() {
+    public Priority getPriority() {
         int unsentCount = countUnsentRows();
         boolean awaitsOtherPack =
                 pendingPack == null && unsentCount > MAX_INTERLEAVED_EVENT_COUNT && connection.isChunking();
         sendsGap |= pendingPack != null || awaitsOtherPack || !isFollowing();
         if (!sendsGap) {
-            return LIVE;
+            return Priority.LIVE;
         }
         int missingCount = Math.min(unsentCount, holdings.getEvents().countMissing() + countRangeEvents());
         if (meanEventBytes == 0 && missingCount > 0) {
@@ -268,7 +274,10 @@ final class OutboundStream implements Connection.StreamWorker {
         }
         long remainingBytes =
                 (long) missingCount * meanEventBytes + (pendingPack == null ? 0 : pendingPack.length - pendingOffset);
-        return OutboundWork.getGapPriority(Math.max(remainingBytes, awaitsOtherPack ? PackChunk.MAX_BYTES : 0));
+        boolean hasUnsentSelection = pendingPack != null || compacting || getFirstRange() != null;
+        return Priority.forGap(
+                urgency.updateUrgency(holdings.getEvents(), hasUnsentSelection, isRelayingGap()),
+                Math.max(remainingBytes, awaitsOtherPack ? PackChunk.MAX_BYTES : 0));
     }
 
     /** Returns whether the peer holds the events that a small pack cites, on a link where bytes are scarce. */
@@ -343,6 +352,7 @@ final class OutboundStream implements Connection.StreamWorker {
         }
         if (pendingPack == null && !compacting && !hasUnsentEvents()) {
             sendsGap = false;
+            urgency.endGap();
             meanEventBytes = 0;
         }
         if (pendingPack == null && !compacting && !hasUnsentEvents() && isStatusDue()) {

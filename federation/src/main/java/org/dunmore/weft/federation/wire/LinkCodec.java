@@ -6,6 +6,7 @@ import org.dunmore.weft.federation.wire.LinkMessage.Grant;
 import org.dunmore.weft.federation.wire.LinkMessage.Kind;
 import org.dunmore.weft.federation.wire.LinkMessage.Receipt;
 import org.dunmore.weft.federation.wire.LinkMessage.Report;
+import org.dunmore.weft.federation.wire.LinkMessage.Urgency;
 
 /** The encoding of a {@link LinkMessage}. */
 final class LinkCodec {
@@ -25,6 +26,9 @@ final class LinkCodec {
                         .writeVarint(m.sentBytes())
                         .writeInt(m.clockMillis())
                         .writeVarint(m.packetRoundTripMillis());
+                if (m.urgency() != Urgency.QUIET) {
+                    MessageCodec.writeEnum(m.urgency(), out);
+                }
             }
             case Grant m -> out.writeByte(GRANT).writeVarint(m.byteCount());
             case LinkMessage.Interval m -> out.writeByte(INTERVAL).writeVarint(m.millis());
@@ -41,7 +45,8 @@ final class LinkCodec {
                         in.readVarint(),
                         in.readVarint(),
                         in.readInt(),
-                        in.readVarint());
+                        in.readVarint(),
+                        in.getRemaining() > 0 ? MessageCodec.readEnum(Urgency.values(), in) : Urgency.QUIET);
             case GRANT -> new Grant(in.readVarint());
             case INTERVAL -> new LinkMessage.Interval(in.readVarint());
             default -> new Receipt(in.readInt());

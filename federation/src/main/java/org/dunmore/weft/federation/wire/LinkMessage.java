@@ -21,15 +21,32 @@ public sealed interface LinkMessage {
         }
     }
 
+    /** How much users wait for a room's gap. */
+    enum Urgency {
+        QUIET,
+        /** The room has had a new event since the gap was requested. */
+        ACTIVE,
+        /** The gap holds an urgent message. */
+        URGENT
+    }
+
     /**
      * Describes the bulk bytes that the sender has yet to send.
      *
-     * @param priority that of its most urgent stream; lower is more urgent
+     * @param priority the remaining bytes of its first stream, plus 2^30 if that holds background frames
+     * @param urgency that of the same stream. Releases up to 0.5.0 neither send nor read it
      * @param sentBytes what the grant that the report ends has carried
      * @param clockMillis the low 32 bits of a monotonic clock
      * @param packetRoundTripMillis TCP's estimate, or 0 if there is none
      */
-    record Report(Kind kind, int priority, int backlogBytes, int sentBytes, int clockMillis, int packetRoundTripMillis)
+    record Report(
+            Kind kind,
+            int priority,
+            int backlogBytes,
+            int sentBytes,
+            int clockMillis,
+            int packetRoundTripMillis,
+            Urgency urgency)
             implements LinkMessage {}
 
     /** Permits {@code byteCount} bulk bytes, at once or not at all. */

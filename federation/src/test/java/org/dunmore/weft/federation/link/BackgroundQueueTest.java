@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class BackgroundQueueTest {
     private final ManualClock clock = new ManualClock();
-    private final List<Integer> priorities = new ArrayList<>();
+    private final List<Priority> priorities = new ArrayList<>();
     private final List<String> sentNames = new ArrayList<>();
     private final BackgroundQueue queue =
             new BackgroundQueue(clock.scheduler, work -> priorities.add(work.getPriority()));
@@ -18,13 +18,13 @@ class BackgroundQueueTest {
         queue.addSender(500, () -> sentNames.add("first"));
         queue.addSender(2000, () -> sentNames.add("second"));
         clock.runUntil(BackgroundQueue.MAX_WAIT_MILLIS - 1);
-        assertThat(priorities).containsExactly(OutboundWork.BACKGROUND + 500, OutboundWork.BACKGROUND + 2500);
+        assertThat(priorities).containsExactly(Priority.forBackground(500), Priority.forBackground(2500));
         clock.runUntil(BackgroundQueue.MAX_WAIT_MILLIS);
-        assertThat(priorities).endsWith(OutboundWork.LIVE);
+        assertThat(priorities).endsWith(Priority.LIVE);
         queue.runSlice();
         assertThat(sentNames).containsExactly("first");
-        assertThat(priorities).endsWith(OutboundWork.BACKGROUND + 2000);
+        assertThat(priorities).endsWith(Priority.forBackground(2000));
         clock.runUntil(2 * BackgroundQueue.MAX_WAIT_MILLIS);
-        assertThat(priorities).endsWith(OutboundWork.LIVE);
+        assertThat(priorities).endsWith(Priority.LIVE);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.federation.wire.LinkMessage;
+import org.dunmore.weft.federation.wire.LinkMessage.Urgency;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +35,11 @@ class BulkSenderTest {
         @Override
         public boolean isOwnSiteSmaller() {
             return false;
+        }
+
+        @Override
+        public int getOwnSiteSize() {
+            return 8;
         }
 
         @Override
@@ -75,16 +82,22 @@ class BulkSenderTest {
 
     /** Sends one pack from {@code offset}, by the rules of a room's outbound stream. */
     private final class PackStream implements OutboundWork {
+        private final Urgency urgency;
         private int offset;
 
         PackStream(int offset) {
+            this(Urgency.QUIET, offset);
+        }
+
+        PackStream(Urgency urgency, int offset) {
+            this.urgency = urgency;
             this.offset = offset;
             sender.addStream(this);
         }
 
         @Override
-        public int getPriority() {
-            return PACK_BYTES - offset;
+        public Priority getPriority() {
+            return Priority.forGap(urgency, PACK_BYTES - offset);
         }
 
         @Override
@@ -120,6 +133,22 @@ class BulkSenderTest {
 
         assertThat(started.offset).isEqualTo(PACK_BYTES);
         assertThat(resumed).noneMatch(PackStream::hasWork);
+    }
+
+    @Test
+    void urgentRoomsTakeHalfOfAConnectionWhileAnotherGapWaits() {
+        List<PackStream> urgent = Stream.generate(() -> new PackStream(Urgency.URGENT, 0))
+                .limit(4)
+                .toList();
+        List<PackStream> quiet =
+                Stream.generate(() -> new PackStream(1)).limit(4).toList();
+
+        sendWithinGrant(PACK_BYTES);
+        assertThat(urgent).filteredOn(PackStream::hasWork).hasSize(3);
+        sendWithinGrant(5 * PACK_BYTES);
+
+        assertThat(urgent).filteredOn(PackStream::hasWork).hasSizeBetween(1, 2);
+        assertThat(quiet).filteredOn(PackStream::hasWork).hasSizeBetween(0, 1);
     }
 
     private void sendWithinGrant(int byteCount) {

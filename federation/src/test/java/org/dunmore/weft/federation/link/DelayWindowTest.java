@@ -94,6 +94,15 @@ class DelayWindowTest {
         assertThat(window.getBytes(now)).as(name).isEqualTo(expectedBytes);
     }
 
+    /** Four packets would take longer than the target on the link of a lone server, and so keep its window small. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "16, 4"})
+    void smallWindowHasLargeGrantsOnlyIfOthersCanShareItsLink(int serverCount, int expectedPacketCount) {
+        window.recordSample(new DelayWindow.Sample(5000, 5000, 2760, 20, 850, 600, 250, 0, 1), now);
+
+        assertThat(window.getGrantBytes(serverCount)).isEqualTo(expectedPacketCount * DelayWindow.PACKET_BYTES);
+    }
+
     @Test
     void windowRecoversFromADelayThatItDoesNotCause() {
         for (; now < 30_000; now += 400) {

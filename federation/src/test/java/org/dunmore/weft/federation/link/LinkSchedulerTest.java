@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.LinkMessage.Urgency;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,23 +18,32 @@ class LinkSchedulerTest {
     /** A flow whose grants are never delivered. */
     private final class SilentFlow implements LinkScheduler.Flow {
         private final char name;
-        private final int priority;
+        private final Priority priority;
         private int grantedBytes;
         private long oldestGrantMillis = Scheduler.NEVER;
 
-        SilentFlow(char name, int priority) {
+        SilentFlow(char name, int gapBytes) {
+            this(name, Priority.forGap(Urgency.QUIET, gapBytes));
+        }
+
+        SilentFlow(char name, Priority priority) {
             this.name = name;
             this.priority = priority;
         }
 
         @Override
-        public int getPriority() {
+        public Priority getPriority() {
             return priority;
         }
 
         @Override
+        public int getOwnSiteSize() {
+            return 1;
+        }
+
+        @Override
         public int getDemandBytes() {
-            return OutboundWork.getRemainingBytes(priority) - grantedBytes;
+            return priority.remainingBytes() - grantedBytes;
         }
 
         @Override
@@ -55,15 +65,30 @@ class LinkSchedulerTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            a short gap goes first                | 900000    | 4000   | baaa
-            a long gap keeps every fourth grant   | 900000    | 100000 | bbba
-            equal gaps alternate                  | 900000    | 900000 | abab
-            background work waits for every gap   | 1073800000 | 900000 | bbbb
+            a short gap goes first                    | QUIET      | 900000 | QUIET  | 4000   | baaa
+            a long gap keeps every fourth grant       | QUIET      | 900000 | QUIET  | 100000 | bbba
+            equal gaps alternate                      | QUIET      | 900000 | QUIET  | 900000 | abab
+            background work waits for every gap       | BACKGROUND | 58176  | QUIET  | 900000 | bbbb
+            an active room precedes a shorter gap     | QUIET      | 100000 | ACTIVE | 900000 | bbba
+            a far shorter gap precedes an active room | ACTIVE     | 900000 | QUIET  | 20000  | bbba
+            an urgent room is first and takes half    | ACTIVE     | 20000  | URGENT | 900000 | baba
+            only a gap limits an urgent room          | BACKGROUND | 58176  | URGENT | 900000 | bbbb
+            false urgency starves no urgent room      | URGENT     | 900000 | URGENT | 20000  | bbba
             """)
-    void grantsFollowThePriorities(String name, int firstPriority, int secondPriority, String expectedNames) {
+    void grantsFollowThePriorities(
+            String name,
+            String firstClass,
+            int firstBytes,
+            Urgency secondUrgency,
+            int secondBytes,
+            String expectedNames) {
         link.requestGrants(new SilentFlow('x', 13_800));
-        link.requestGrants(new SilentFlow('a', firstPriority));
-        link.requestGrants(new SilentFlow('b', secondPriority));
+        link.requestGrants(new SilentFlow(
+                'a',
+                firstClass.equals("BACKGROUND")
+                        ? Priority.forBackground(firstBytes)
+                        : Priority.forGap(Urgency.valueOf(firstClass), firstBytes)));
+        link.requestGrants(new SilentFlow('b', Priority.forGap(secondUrgency, secondBytes)));
         assertThat(grantedNames).hasToString("xxxx");
 
         clock.runUntil(4000);
