@@ -49,6 +49,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [cold-ingest](cold-ingest.md): Importing a gap in a cold JVM.
 - [parallel-import](parallel-import.md): Importing on several cores, and keeping other work out of a heal. **Partly superseded** by [import-redesign](import-redesign.md).
 - [import-redesign](import-redesign.md): Cutting the CPU time of a heal by a quarter.
+- [removal-signatures](removal-signatures.md): Fewer signatures at kicks in large rooms, in place of storing unverified ones.
 - [message-verdicts](message-verdicts.md): Reusing the verdict on a sender's messages across state events, and kicks in the import benchmark.
 - [heal-cpu-by-cause](heal-cpu-by-cause.md): The CPU time of a crowded heal, by cause.
 - [batching](batching.md): Batching live traffic by a poll interval.

@@ -6,9 +6,11 @@ import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.crypto.ServerCertificate;
@@ -26,6 +28,12 @@ public final class PackBuilder {
 
     /** Each branch has its own signature, so more of them in a pack save nothing, and a relay cannot divide the pack. */
     private static final int TARGET_BRANCH_COUNT = 512;
+
+    /**
+     * The limit on the signatures kept at an event that removes a server only together with concurrent events. If more servers
+     * are active, they have received it live and can all prove it (journal/removal-signatures.md).
+     */
+    private static final int MAX_PRECAUTIONARY_SIGNATURES = 16;
 
     /**
      * A pack and where the next one starts.
@@ -160,24 +168,7 @@ public final class PackBuilder {
         }
         int[] externalPositions = externalSet.toIntArray();
 
-        BitSet extended = new BitSet(events.size());
-        // The chains' signatures are kept at an event that may end a server's join or reopen the room, because a
-        // departed server may read that event but not the later ones.
-        int removalIndex = -1;
-        for (int index = 0; index < events.size(); index++) {
-            int previousIndex = events.get(index).getSequence() > 1
-                    ? entryIndexOf.applyAsInt(parentPositions.get(index)[0])
-                    : -1;
-            if (previousIndex > removalIndex) {
-                extended.set(previousIndex);
-            }
-            if (events.get(index).isState()
-                    && (room.getServers().mayBeRemoval(events.get(index))
-                            || LastServers.mayReopenRoom(room, events.get(index)))) {
-                removalIndex = index;
-            }
-        }
-
+        BitSet covered = findCoveredEntries(entryIndexOf);
         List<Pack.Entry> entries = new ArrayList<>(events.size());
         Map<ServerKey, byte[]> certificates = new LinkedHashMap<>();
         for (int index = 0; index < events.size(); index++) {
@@ -189,7 +180,7 @@ public final class PackBuilder {
                         ? externalPositions.length + entryIndex
                         : Arrays.binarySearch(externalPositions, references[i]);
             }
-            if (!extended.get(index)) {
+            if (!covered.get(index)) {
                 room.retainEvent(event.getPosition());
             }
             ServerCertificate certificate = room.getOrigin(event).getCertificate();
@@ -203,11 +194,45 @@ public final class PackBuilder {
                     references,
                     event.getTimestamp(),
                     bodies.get(index),
-                    extended.get(index) ? null : room.findSignature(event)));
+                    covered.get(index) ? null : room.findSignature(event)));
         }
         List<EventId> externalIds = Arrays.stream(externalPositions)
                 .mapToObj(position -> room.getEvent(position).getId())
                 .toList();
         return new Pack(externalIds, entries, List.copyOf(certificates.values()));
+    }
+
+    /**
+     * Returns the entries that need no signature, because a later one of their chain has one. The chains' signatures are kept
+     * at an event that may end a server's join or reopen the room: a departed server may read that event but not the later ones.
+     */
+    private BitSet findCoveredEntries(IntUnaryOperator entryIndexOf) {
+        BitSet covered = new BitSet(events.size());
+        Set<Origin> activeOrigins = new HashSet<>();
+        int removalIndex = -1;
+        for (int index = 0; index < events.size(); index++) {
+            StoredEvent event = events.get(index);
+            int previousIndex = event.getSequence() > 1
+                    ? entryIndexOf.applyAsInt(parentPositions.get(index)[0])
+                    : -1;
+            if (previousIndex > removalIndex) {
+                covered.set(previousIndex);
+            }
+            if (activeOrigins.size() <= MAX_PRECAUTIONARY_SIGNATURES) {
+                activeOrigins.add(room.getOrigin(event));
+            }
+            if (event.isState() && needsSignatures(event, activeOrigins.size())) {
+                removalIndex = index;
+                activeOrigins.clear();
+            }
+        }
+        return covered;
+    }
+
+    private boolean needsSignatures(StoredEvent event, int activeOriginCount) {
+        RoomServers servers = room.getServers();
+        return activeOriginCount > MAX_PRECAUTIONARY_SIGNATURES
+                ? servers.mayBeRemoval(event) && servers.isLikelyRemoval(event)
+                : servers.mayBeRemoval(event) || LastServers.mayReopenRoom(room, event);
     }
 }

@@ -47,6 +47,11 @@ public final class RoomServers {
     private int countedFrontier = StateGraph.EMPTY_FRONTIER;
     private int version;
 
+    /** For each server, its users' leaves and bans among the state events from the last count to {@link #scannedEventCount}. */
+    private final Map<String, Integer> uncountedDepartures = new HashMap<>();
+
+    private int scannedEventCount;
+
     /** Those of {@link #countedState}, or null until they are needed. */
     private @Nullable Set<String> lastServers;
 
@@ -230,6 +235,26 @@ public final class RoomServers {
         return membership == Membership.LEAVE || membership == Membership.BAN;
     }
 
+    /**
+     * Returns whether {@code event}, for which {@link #mayBeRemoval} holds, changes the join rule or removes a user whose server
+     * is not known to keep a joined one. It resolves no state.
+     */
+    boolean isLikelyRemoval(StoredEvent event) {
+        EventBody body = event.getLocalBody();
+        if (!body.type().equals(EventTypes.MEMBER)) {
+            return body.type().equals(EventTypes.JOIN_RULES);
+        }
+        StateGraph graph = room.getStateGraph();
+        for (; scannedEventCount < graph.getCommittedEventCount(); scannedEventCount++) {
+            StateEvent uncounted = graph.getEvent(scannedEventCount);
+            if (uncounted.getMembership() == Membership.LEAVE || uncounted.getMembership() == Membership.BAN) {
+                uncountedDepartures.merge(Identifiers.getServerName(uncounted.getStateKey()), 1, Integer::sum);
+            }
+        }
+        String serverName = Identifiers.getServerName(requireNonNull(body.stateKey()));
+        return joinedCounts.getOrDefault(serverName, 0) <= uncountedDepartures.getOrDefault(serverName, 0);
+    }
+
     /** A leave cancels its user's concurrent invites only in version 12, and a join of a public room needs none. */
     private boolean canLeaveDropJoin() {
         return room.getStateGraph().getRoomVersion() == RoomVersion.MATRIX_12
@@ -269,6 +294,8 @@ public final class RoomServers {
             countMember(newEvent, 1);
         });
         countedState = state;
+        uncountedDepartures.clear();
+        scannedEventCount = room.getStateGraph().getCommittedEventCount();
         lastServers = null;
         countedFrontier = room.getCurrentFrontier();
     }

@@ -120,6 +120,8 @@ final class GapGenerator {
             addEvent(user, new EventBody(getUserId(user), EventTypes.MESSAGE, null, content.getBytes(UTF_8)));
         }
         storeEvents();
+        // A server has counted the members before it builds packs.
+        var _ = room.getServers().getJoinedServers();
         return room;
     }
 
