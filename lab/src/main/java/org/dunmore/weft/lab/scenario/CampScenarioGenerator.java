@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.lab.cluster.IndexRanges;
 import org.dunmore.weft.lab.load.Population;
@@ -36,7 +35,6 @@ final class CampScenarioGenerator extends GeneratedScenario {
     private final Set<Integer> hubServers = new TreeSet<>();
     private final List<Camp> camps = new ArrayList<>();
     private final int compressedMessageBytes;
-    private int serverCount;
 
     CampScenarioGenerator(long seed) {
         super(seed);
@@ -70,17 +68,6 @@ final class CampScenarioGenerator extends GeneratedScenario {
         if (features.contains(Feature.NAT)) {
             source.put("nat", random.nextInt(hubServers.size(), serverCount) + "-" + (serverCount - 1));
         }
-    }
-
-    private Set<Integer> addSite(String name, int siteServerCount) {
-        Set<Integer> servers = listServers(serverCount, serverCount + siteServerCount);
-        serverCount += siteServerCount;
-        source.withObjectProperty("sites").put(name, IndexRanges.formatIndexes(servers));
-        return servers;
-    }
-
-    private static Set<Integer> listServers(int startIndex, int endIndex) {
-        return new TreeSet<>(IntStream.range(startIndex, endIndex).boxed().toList());
     }
 
     private static void putUplink(ObjectNode json, Camp camp, int rateDivisor) {

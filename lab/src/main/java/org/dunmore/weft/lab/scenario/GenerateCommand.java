@@ -15,6 +15,7 @@ final class GenerateCommand implements Runnable {
 
     @Override
     public void run() {
-        System.out.println(family.generateScenario(seed).getScenario().source().toPrettyString());
+        System.out.println(
+                family.getKind().generateScenario(seed).getScenario().source().toPrettyString());
     }
 }

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.dunmore.weft.lab.cluster.IndexRanges;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -26,6 +28,7 @@ abstract class GeneratedScenario {
         KILL,
         PAUSE,
         RANDOM_TEXT,
+        MEGOLM,
         COLLAPSE;
 
         @Override
@@ -38,6 +41,9 @@ abstract class GeneratedScenario {
     final Set<Feature> features = EnumSet.noneOf(Feature.class);
     final ObjectNode source = JsonMapper.shared().createObjectNode();
 
+    /** The servers that {@link #addSite} has added. */
+    int serverCount;
+
     GeneratedScenario(long seed) {
         random = new SplittableRandom(seed).split();
     }
@@ -48,6 +54,17 @@ abstract class GeneratedScenario {
 
     Scenario getScenario() {
         return ScenarioParser.parseScenario(source.toString());
+    }
+
+    Set<Integer> addSite(String name, int siteServerCount) {
+        Set<Integer> servers = listServers(serverCount, serverCount + siteServerCount);
+        serverCount += siteServerCount;
+        source.withObjectProperty("sites").put(name, IndexRanges.formatIndexes(servers));
+        return servers;
+    }
+
+    static Set<Integer> listServers(int startIndex, int endIndex) {
+        return new TreeSet<>(IntStream.range(startIndex, endIndex).boxed().toList());
     }
 
     void putTraffic(String text, int medianBodyBytes, int p99BodyBytes) {

@@ -2,16 +2,15 @@ package org.dunmore.weft.lab.scenario;
 
 import picocli.CommandLine.Option;
 
-/** The option that selects a generator. */
+/** The options that select a generator. */
 final class NetworkFamily {
-    @Option(names = "--camps", description = "A hub with camps behind uplinks, in place of a mesh of sites.")
+    @Option(names = "--kind", paramLabel = "KIND", description = "One of ${COMPLETION-CANDIDATES} (default: mesh).")
+    private NetworkKind kind = NetworkKind.MESH;
+
+    @Option(names = "--camps", description = "The same as --kind camps.")
     private boolean drawsCamps;
 
-    GeneratedScenario generateScenario(long seed) {
-        return drawsCamps ? new CampScenarioGenerator(seed) : new ScenarioGenerator(seed);
-    }
-
-    String formatOption() {
-        return drawsCamps ? " --camps" : "";
+    NetworkKind getKind() {
+        return drawsCamps ? NetworkKind.CAMPS : kind;
     }
 }

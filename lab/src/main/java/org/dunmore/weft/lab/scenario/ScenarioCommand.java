@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             SimulateScenarioCommand.class,
             ControlPlaneBenchmark.class,
             GenerateCommand.class,
-            SweepCommand.class
+            SweepCommand.class,
+            GateCommand.class
         })
 public final class ScenarioCommand {}

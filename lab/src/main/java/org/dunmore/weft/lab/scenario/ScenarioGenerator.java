@@ -50,6 +50,7 @@ final class ScenarioGenerator extends GeneratedScenario {
     ScenarioGenerator(long seed) {
         super(seed);
         network = new GeneratedNetwork(random);
+        serverCount = network.serverCount;
         drawFeatures();
         splitLinks = features.contains(Feature.CHANGE_IN_SPLIT) ? redrawLinks(network.links) : network.links;
         healLinks = features.contains(Feature.CHANGE_IN_HEAL) ? redrawLinks(splitLinks) : splitLinks;
@@ -87,7 +88,6 @@ final class ScenarioGenerator extends GeneratedScenario {
     }
 
     private void putRooms() {
-        int serverCount = network.serverCount;
         int smallRoomCount = (int) Math.min(
                 ROOMS_PER_MBIT * minRate * (network.sites.size() - 1), drawLogUniform(random, 10, 3 * serverCount));
         addRoomClass("operations", random.nextInt(1, 4), serverCount, serverCount, 0.3);

@@ -109,7 +109,7 @@ record SweepResult(Scenario scenario, Set<GeneratedScenario.Feature> features, J
         JsonNode await = findWorstAwait();
         return String.format(
                         Locale.ROOT,
-                        "seed=%-5d servers=%-3d sites=%d heal_s=%-5.1f target_s=%-5.1f floor_s=%-4.1f flow_floor_s=%-4.1f bytes=%-5.2f mib=%-5.1f p99_ms=%.0f/%.0f/%.0f cpu_s=%.1f %s %s %s",
+                        "seed=%-5d servers=%-3d sites=%d heal_s=%-5.1f target_s=%-5.1f floor_s=%-4.1f flow_floor_s=%-4.1f flow_target_s=%-5.1f bytes=%-5.2f mib=%-5.1f p99_ms=%.0f/%.0f/%.0f cpu_s=%.1f %s %s %s",
                         scenario.cluster().seed,
                         scenario.cluster().serverCount,
                         scenario.cluster().sites.size(),
@@ -117,6 +117,7 @@ record SweepResult(Scenario scenario, Set<GeneratedScenario.Feature> features, J
                         await.path("target_seconds").asDouble(0),
                         await.path("floor_seconds").asDouble(0),
                         await.path("flow_floor_seconds").asDouble(0),
+                        await.path("flow_target_seconds").asDouble(0),
                         getByteRatio(),
                         getProtocolMib(),
                         getDeliveryP99Millis("normal"),

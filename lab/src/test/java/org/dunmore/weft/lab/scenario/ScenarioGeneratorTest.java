@@ -29,9 +29,38 @@ class ScenarioGeneratorTest {
             assertThat(camps.getScenario().source())
                     .isEqualTo(new CampScenarioGenerator(seed).getScenario().source());
         }
-        assertThat(features).isEqualTo(EnumSet.complementOf(EnumSet.of(Feature.RANDOM_TEXT, Feature.COLLAPSE)));
+        assertThat(features)
+                .isEqualTo(EnumSet.complementOf(EnumSet.of(Feature.RANDOM_TEXT, Feature.MEGOLM, Feature.COLLAPSE)));
         assertThat(campFeatures)
                 .containsExactly(Feature.NO_LABELS, Feature.NAT, Feature.LOAD, Feature.RANDOM_TEXT, Feature.COLLAPSE);
+    }
+
+    @Test
+    void mixedSeedsGiveValidRepeatableScenariosOfEveryKind() {
+        Set<NetworkKind> kinds = EnumSet.noneOf(NetworkKind.class);
+        for (long seed = 1; seed <= 70; seed++) {
+            NetworkKind kind = NetworkKind.MIXED.selectKind(seed);
+            kinds.add(kind);
+            assertThat(NetworkKind.MIXED.generateScenario(seed).getScenario().source())
+                    .isEqualTo(kind.generateScenario(seed).getScenario().source());
+        }
+        assertThat(kinds).isEqualTo(EnumSet.complementOf(EnumSet.of(NetworkKind.MIXED)));
+    }
+
+    @Test
+    void healOfALineLinksOnlyNeighboringSites() {
+        Scenario scenario = new LineScenarioGenerator(1).getScenario();
+        Topology topology = createFinalTopology(scenario);
+        List<Integer> servers = scenario.cluster().sites.values().stream()
+                .map(Collections::min)
+                .sorted()
+                .toList();
+        for (int first = 0; first < servers.size(); first++) {
+            for (int second = first + 1; second < servers.size(); second++) {
+                assertThat(topology.isLinked(servers.get(first), servers.get(second)))
+                        .isEqualTo(second == first + 1);
+            }
+        }
     }
 
     @Test
@@ -56,14 +85,20 @@ class ScenarioGeneratorTest {
         }
     }
 
-    private static long countPairsAcrossFirstCut(Scenario scenario) {
-        List<Step.Cut> cuts = listSteps(scenario, Step.Cut.class);
-        Topology topology =
-                new Topology(scenario.population()).withCut(cuts.getLast().groups());
+    /** Applies the last cut and the first block. */
+    private static Topology createFinalTopology(Scenario scenario) {
+        Topology topology = new Topology(scenario.population())
+                .withCut(listSteps(scenario, Step.Cut.class).getLast().groups());
         for (List<Set<Integer>> pair :
                 listSteps(scenario, Step.Block.class).getFirst().pairs()) {
             topology = topology.withBlock(pair.getFirst(), pair.getLast());
         }
+        return topology;
+    }
+
+    private static long countPairsAcrossFirstCut(Scenario scenario) {
+        List<Step.Cut> cuts = listSteps(scenario, Step.Cut.class);
+        Topology topology = createFinalTopology(scenario);
         long pairCount = 0;
         for (int first : cuts.getFirst().groups().getFirst()) {
             for (int second : cuts.getFirst().groups().getLast()) {
