@@ -26,7 +26,7 @@ final class Dialer {
     /** A handshake that is abandoned on a congested link has used the link for nothing, so its timeout is long. */
     private static final int HANDSHAKE_TIMEOUT_ROUND_TRIPS = 24;
 
-    /** How long one handshake of each peer may go on. A proxy can take a round trip to connect, and TLS takes another. */
+    /** The longest that a handshake may go on after it has counted as failed. It covers a round trip of 30 s. */
     private static final long MAX_LATE_HANDSHAKE_MILLIS = 35_000;
 
     /** A successful probe stays open this long, so that a request that it triggers saves a round trip. */
@@ -263,11 +263,11 @@ final class Dialer {
                 scheduleTimeout(dial, dial.endMillis - scheduler.getNow());
             } else if (phase == Phase.SECURING
                     && !dial.isFallback()
-                    && timeoutMillis < MAX_LATE_HANDSHAKE_MILLIS
-                    && !hasLateHandshake(dial.peer)) {
+                    && timeoutMillis < getLateHandshakeMillis(dial.peer)) {
+                long remainingMillis = getLateHandshakeMillis(dial.peer) - timeoutMillis;
                 reportFailure(dial);
                 dial.phase = Phase.SECURING_LATE;
-                scheduleTimeout(dial, MAX_LATE_HANDSHAKE_MILLIS - timeoutMillis);
+                scheduleTimeout(dial, remainingMillis);
             } else {
                 abortDial(dial);
                 reportFailure(dial);
@@ -275,8 +275,12 @@ final class Dialer {
         });
     }
 
-    private boolean hasLateHandshake(Peer peer) {
-        return getDials(peer).stream().anyMatch(dial -> dial.phase == Phase.SECURING_LATE);
+    /** Halves with each late handshake, so that they are few, and one from a cut does not keep another from finishing. */
+    private long getLateHandshakeMillis(Peer peer) {
+        return MAX_LATE_HANDSHAKE_MILLIS
+                >> getDials(peer).stream()
+                        .filter(dial -> dial.phase == Phase.SECURING_LATE)
+                        .count();
     }
 
     private boolean mayExtend(Dial dial) {
