@@ -199,6 +199,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 Stream.concat(federation.addresses().stream(), federation.seeds().stream())
                         .toList(),
                 new LinkRates(federation.uplinkMegabits(), federation.downlinkMegabits()),
+                committer.getStore(),
                 committer,
                 committer::abortCommits);
         driver = newDriver;

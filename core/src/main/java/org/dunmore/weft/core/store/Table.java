@@ -88,6 +88,7 @@ public enum Table {
     BUNDLE_RECEIPTS(0x4E, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     FIRST_DESCRIPTORS(0x4F, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
     MISSING_ROOM_VERSIONS(0xD1, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
+    HOST_ADDRESSES(0xDF, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     BUNDLE_PULLS(0xC0, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     OUTBOUND_INVITES(0xC1, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),
     INVITE_INDEX(0xC2, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),

@@ -7,11 +7,9 @@ import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,8 +28,6 @@ final class AddressResolver {
     /** The limit of each pool. No look-up is queued, because it would wait for the timeouts of other names. */
     private static final int MAX_THREADS = 512;
 
-    private static final int MAX_REMEMBERED_HOSTS = 4096;
-
     /** Leaves most of the shortest dial timeout to TCP. */
     private static final long FALLBACK_DELAY_MILLIS = 200;
 
@@ -47,14 +43,11 @@ final class AddressResolver {
     private final Executor lookupThreads = createPool();
     private final Executor retryThreads = createPool();
     private final Map<String, CompletableFuture<List<InetAddress>>> pendingLookups = new HashMap<>();
-    private final SequencedMap<String, List<InetAddress>> knownAddresses = new LinkedHashMap<>();
+    private final KnownAddresses knownAddresses;
     private final SequencedSet<String> failedHosts = new LinkedHashSet<>();
 
-    AddressResolver() {
-        this(InetAddress::getAllByName);
-    }
-
-    AddressResolver(NameService nameService) {
+    AddressResolver(NameService nameService, KnownAddresses knownAddresses) {
+        this.knownAddresses = knownAddresses;
         this.nameService = nameService;
     }
 
@@ -86,7 +79,7 @@ final class AddressResolver {
         } catch (RejectedExecutionException e) {
             recordFailure(host, lookup, e);
         }
-        List<InetAddress> known = knownAddresses.get(host);
+        List<InetAddress> known = knownAddresses.findAddresses(host);
         return known == null ? lookup : lookup.completeOnTimeout(known, FALLBACK_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -105,20 +98,17 @@ final class AddressResolver {
             String host, CompletableFuture<List<InetAddress>> lookup, List<InetAddress> addresses) {
         pendingLookups.remove(host);
         failedHosts.remove(host);
-        knownAddresses.putLast(host, addresses);
-        if (knownAddresses.size() > MAX_REMEMBERED_HOSTS) {
-            knownAddresses.pollFirstEntry();
-        }
+        knownAddresses.putAddresses(host, addresses);
         lookup.complete(addresses);
     }
 
     private synchronized void recordFailure(String host, CompletableFuture<List<InetAddress>> lookup, Exception cause) {
         pendingLookups.remove(host);
         failedHosts.addLast(host);
-        if (failedHosts.size() > MAX_REMEMBERED_HOSTS) {
+        if (failedHosts.size() > KnownAddresses.MAX_HOST_COUNT) {
             failedHosts.removeFirst();
         }
-        List<InetAddress> known = knownAddresses.get(host);
+        List<InetAddress> known = knownAddresses.findAddresses(host);
         if (known == null) {
             lookup.completeExceptionally(cause);
         } else {

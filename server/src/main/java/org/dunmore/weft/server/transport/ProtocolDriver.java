@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.server.storage.CommitGate;
@@ -50,6 +51,7 @@ public final class ProtocolDriver {
      *
      * @param localAddress the source address of outbound connections, unless it is the wildcard address
      * @param configuredAddresses this server's own addresses and its seeds, for {@link DialFilter}
+     * @param store holds the {@link KnownAddresses}
      * @param failureHandler receives the first exception from {@code protocol}, which is never called again
      */
     public ProtocolDriver(
@@ -59,6 +61,7 @@ public final class ProtocolDriver {
             InetAddress localAddress,
             List<String> configuredAddresses,
             LinkRates rates,
+            KeyValueStore store,
             CommitGate commitGate,
             Consumer<RuntimeException> failureHandler) {
         this.protocol = protocol;
@@ -68,7 +71,9 @@ public final class ProtocolDriver {
         this.rates = rates;
         this.commitGate = commitGate;
         this.failureHandler = failureHandler;
-        dialFilter = new DialFilter(new AddressResolver(), configuredAddresses);
+        dialFilter = new DialFilter(
+                new AddressResolver(InetAddress::getAllByName, new KnownAddresses(store, this::scheduleWrite)),
+                configuredAddresses);
         scheduler = new PollScheduler(eventLoop, this::pollProtocol);
         pendingHandshakes = new PendingHandshakes(eventLoop);
     }
@@ -108,6 +113,13 @@ public final class ProtocolDriver {
             reportFailure(e);
         }
         requestPoll();
+    }
+
+    /** Thread-safe. Drops {@code write} while the disk is nearly full. */
+    private void scheduleWrite(Runnable write) {
+        if (!eventLoop.isShuttingDown()) {
+            eventLoop.execute(() -> deliverInput(commitGate.isStorageAvailable() ? write : () -> {}));
+        }
     }
 
     private long pollProtocol() {

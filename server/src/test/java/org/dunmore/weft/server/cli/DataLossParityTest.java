@@ -83,6 +83,7 @@ class DataLossParityTest extends FederationFixture {
             // PopulatedServer lacks their use cases.
             Table.SERVICE_ALIAS_CHANGES,
             Table.MISSING_ROOM_VERSIONS,
+            Table.HOST_ADDRESSES,
             Table.TEXT_BLOCKS,
             Table.REVOCATIONS,
             Table.BUNDLE_ROOMS,

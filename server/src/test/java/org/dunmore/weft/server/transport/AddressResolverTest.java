@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +24,8 @@ class AddressResolverTest {
     private final Map<String, InetAddress> records = new ConcurrentHashMap<>();
     private final Set<String> blockedHosts = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> testEnd = new CompletableFuture<>();
-    private final AddressResolver resolver = new AddressResolver(this::lookUpHost);
+    private final MemoryStore store = new MemoryStore();
+    private AddressResolver resolver = createResolver();
 
     @AfterEach
     void releaseLookups() {
@@ -63,6 +65,35 @@ class AddressResolverTest {
     }
 
     @Test
+    void lastKnownAddressesSurviveARestartWithoutDns() {
+        InetAddress ipv6Address = InetAddress.ofLiteral("2001:db8::1");
+        records.put("first", FIRST_ADDRESS);
+        records.put("second", ipv6Address);
+        assertResolved("first", FIRST_ADDRESS);
+        assertResolved("second", ipv6Address);
+
+        records.clear();
+        blockedHosts.add("second");
+        resolver = createResolver();
+
+        assertResolved("first", FIRST_ADDRESS);
+        assertResolved("second", ipv6Address);
+    }
+
+    @Test
+    void storeHoldsOnlyTheLatestHosts() {
+        KnownAddresses addresses = new KnownAddresses(store, Runnable::run);
+        for (int index = 0; index <= KnownAddresses.MAX_HOST_COUNT; index++) {
+            addresses.putAddresses("host" + index, List.of(FIRST_ADDRESS));
+        }
+
+        KnownAddresses loaded = new KnownAddresses(store, Runnable::run);
+
+        assertThat(loaded.findAddresses("host0")).isNull();
+        assertThat(loaded.findAddresses("host1")).containsExactly(FIRST_ADDRESS);
+    }
+
+    @Test
     void changedRecordReplacesTheLastKnownAddress() {
         records.put("local", FIRST_ADDRESS);
         assertResolved("local", FIRST_ADDRESS);
@@ -92,6 +123,10 @@ class AddressResolverTest {
         records.put("local", FIRST_ADDRESS);
 
         assertResolved("local", FIRST_ADDRESS);
+    }
+
+    private AddressResolver createResolver() {
+        return new AddressResolver(this::lookUpHost, new KnownAddresses(store, Runnable::run));
     }
 
     private void startBlockedLookup(String host) {

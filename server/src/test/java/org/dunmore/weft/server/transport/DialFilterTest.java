@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,7 +76,9 @@ class DialFilterTest {
     }
 
     private List<String> resolveHost(String host, String... configuredAddresses) {
-        return new DialFilter(new AddressResolver(this::lookUpHost), List.of(configuredAddresses))
+        return new DialFilter(
+                        new AddressResolver(this::lookUpHost, new KnownAddresses(new MemoryStore(), Runnable::run)),
+                        List.of(configuredAddresses))
                 .resolveAddress(host + ":9").orTimeout(30, TimeUnit.SECONDS).join().stream()
                         .map(target -> target.getAddress().getHostAddress())
                         .toList();

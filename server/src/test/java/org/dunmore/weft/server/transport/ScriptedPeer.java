@@ -16,6 +16,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.crypto.TrustRoot;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.server.config.HostAndPort;
@@ -50,6 +51,7 @@ final class ScriptedPeer implements Protocol, CommitGate, AutoCloseable {
                 loopback,
                 List.of(),
                 LinkRates.UNKNOWN,
+                new MemoryStore(),
                 this,
                 cause -> inputs.add("failed " + cause));
         address = Sockets.openFederationListener(eventLoop, new InetSocketAddress(loopback, 0), driver)
