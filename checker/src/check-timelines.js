@@ -1,7 +1,7 @@
 // Checks that /sync delivers each event once, after its dependencies, and skips none.
 import { checkDependencies } from "./check-dependencies.js";
 import { decodeEventList } from "./check-renderings.js";
-import { checkWindows } from "./check-windows.js";
+import { checkSkippedBacklogs, checkWindows } from "./check-windows.js";
 import { hasRedactableContent } from "./client-content.js";
 import { REDACTION } from "./event-types.js";
 import { formatId } from "./identifiers.js";
@@ -118,6 +118,8 @@ function findSegmentStarts({ run, report }, { room, server, gaps, progress, part
  * @param {Set<string>} missingLines "FILE ROOM SERVER" for each required line not read yet.
  */
 export async function checkTimelines(context, table, confirmations, missingLines) {
+  /** @type {import("./check-windows.js").Skips[]} */
+  const allSkips = [];
   await readJsonLines(context.run.getPath("timelines"), (/** @type {Timeline} */ timeline) => {
     const { server, progress } = timeline;
     const room = context.rooms[timeline.room];
@@ -160,17 +162,19 @@ export async function checkTimelines(context, table, confirmations, missingLines
         );
       }
       if (timeline.partial_view && context.run.servers[server].diskLosses.length === 0) {
-        checkWindows(
+        const skips = checkWindows(
           context,
           room,
           server,
           eventIndexes.subarray(start, end),
           windows.map((gap) => ({ ...gap, offset: gap.offset - start })),
         );
+        allSkips.push(skips);
       }
       if (replica) checkRemovals(context, replica, server, table, tableIndexes.subarray(start));
     });
     context.report.addCount("timelines");
     context.report.addCount("deliveries", eventIndexes.length);
   });
+  checkSkippedBacklogs(context.report, allSkips);
 }

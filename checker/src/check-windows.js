@@ -5,8 +5,16 @@ import { sortTopologically } from "./topological-sort.js";
 
 /** @typedef {import("./room.js").Room} Room */
 
-/** A client gets a window only if it is more than this many events behind. */
+/** A client gets a window only if it is more than this many events behind, in one room or in all together. */
 const MAX_BACKLOG = 1000;
+
+/**
+ * @typedef {object} Skips What one client may have skipped in one room.
+ * @property {number} room
+ * @property {number} server
+ * @property {number} eventCount The events that it did not get in pages.
+ * @property {number[]} times The times of the windows that replaced a backlog.
+ */
 
 /** @type {WeakMap<Room, number[]>} */
 const historyOrders = new WeakMap();
@@ -22,10 +30,11 @@ function getHistoryOrder(room) {
 
 /**
  * Each window must be the end of the history order of the events that the server provably held. No event may follow
- * itself or a descendant, and no window may replace a short backlog.
+ * itself or a descendant.
  * @param {import("./check-run.js").Context} context @param {Room} room @param {number} server
  * @param {Int32Array} eventIndexes The deliveries since an initial sync; -1 for a synthetic event.
  * @param {import("./check-timelines.js").Gap[]} windows
+ * @returns {Skips}
  */
 export function checkWindows({ report, possibleModeration, lostStateKeys }, room, server, eventIndexes, windows) {
   const { events } = room;
@@ -34,7 +43,8 @@ export function checkWindows({ report, possibleModeration, lostStateKeys }, room
     report.addViolation(check, { room: room.index, server, event_id: formatId(events[index].id) }, message);
   const delivered = new Uint8Array(events.length);
   const held = new Uint8Array(events.length);
-  let skippableCount = events.length;
+  /** @type {Skips} */
+  const skips = { room: room.index, server, eventCount: events.length, times: [] };
   windows.forEach(({ offset, length, reason, time_ms: timeMs }, windowIndex) => {
     const deliveries = eventIndexes.subarray(offset, windows[windowIndex + 1]?.offset).filter((index) => index >= 0);
     const actual = eventIndexes.subarray(offset, offset + length).filter((index) => index >= 0);
@@ -63,12 +73,28 @@ export function checkWindows({ report, possibleModeration, lostStateKeys }, room
     }
     for (const index of deliveries) room.markCausalPast(index, held);
     if (reason === "limited" && windowIndex > 0) {
-      skippableCount -= MAX_BACKLOG + 1;
+      skips.times.push(timeMs);
       report.addCount("skipped_backlogs");
     }
-    skippableCount -= deliveries.length - actual.length;
+    skips.eventCount -= deliveries.length - actual.length;
   });
-  if (skippableCount < 0) {
-    report.addViolation("sync_gap", { room: room.index, server }, `a window replaced at most ${MAX_BACKLOG} events`);
+  return skips;
+}
+
+/**
+ * No response may replace a short backlog with windows. The windows of several rooms at one time are one response.
+ * @param {import("./report.js").Report} report @param {Skips[]} allSkips
+ */
+export function checkSkippedBacklogs(report, allSkips) {
+  for (const server of new Set(allSkips.map((skips) => skips.server))) {
+    const rooms = allSkips.filter((skips) => skips.server === server && skips.times.length > 0);
+    const responses = new Set(
+      rooms.flatMap(({ times }) => times.map((timeMs, index) => `${timeMs} ${index - times.indexOf(timeMs)}`)),
+    );
+    const eventCount = rooms.reduce((sum, skips) => sum + skips.eventCount, 0);
+    if (eventCount >= responses.size * (MAX_BACKLOG + 1)) continue;
+    for (const { room } of rooms.filter((skips) => skips.eventCount < skips.times.length * (MAX_BACKLOG + 1))) {
+      report.addViolation("sync_gap", { room, server }, `a window replaced at most ${MAX_BACKLOG} events`);
+    }
   }
 }

@@ -1,4 +1,6 @@
+import assert from "node:assert/strict";
 import { test } from "node:test";
+import { checkSkippedBacklogs } from "../src/check-windows.js";
 import { createEmptyRecord, renderEvent, RoomBuilder } from "./fixture.js";
 import { addReads, assertFailedChecks, createSend, CREATOR, MEMBER } from "./split-record.js";
 
@@ -36,5 +38,20 @@ for (const [name, expectedChecks, responses] of [
     const renderings = events.map((event) => renderEvent(event));
     record.timelines.push({ room: 0, server: 0, partial_view: true, events: renderings, gaps, progress: [] });
     await assertFailedChecks(record, expectedChecks);
+  });
+}
+
+for (const [name, expectedRooms, eventCount, secondTimeMs] of [
+  ["two rooms skip a long backlog together", [], 501, 2000],
+  ["two rooms skip a short backlog together", [0, 1], 500, 2000],
+  ["two rooms skip in different responses", [0, 1], 501, 3000],
+]) {
+  test(name, () => {
+    const rooms = [];
+    checkSkippedBacklogs({ addViolation: (_, { room }) => rooms.push(room) }, [
+      { room: 0, server: 0, eventCount, times: [2000] },
+      { room: 1, server: 0, eventCount, times: [secondTimeMs] },
+    ]);
+    assert.deepEqual(rooms, expectedRooms);
   });
 }

@@ -38,6 +38,9 @@ final class SyncBatch {
     /** Pages up to this length go ahead of new rooms and of longer backlogs. */
     private static final int MAX_SHORT_BACKLOG = RenderCache.CHUNK_LENGTH;
 
+    /** Bounds the indexing for a room that {@link #skipsWithOthers}, whose earlier events may be unindexed too. */
+    private static final long MAX_SHORT_SKIP_NANOS = 10 * WorkQueue.TURN_NANOS;
+
     /** The number of {@link UserRooms} that one response checks. */
     private static final int MAX_CHECKED_ROOMS = 64;
 
@@ -69,9 +72,21 @@ final class SyncBatch {
     private long deadlineNanos;
     private long latestJoinTimestamp;
     private int checkedRoomCount;
+
+    /** The sum of the backlogs of the rooms that pass {@link PlannedRoom#isSkippableWithOthers}. */
+    private long skippableEventCount;
+
     private boolean hasBacklog;
 
-    private record PlannedRoom(SyncRoom room, SyncOptions options, RoomProgress progress, int backlog) {}
+    private record PlannedRoom(SyncRoom room, SyncOptions options, RoomProgress progress, int backlog) {
+        /** Returns whether a window would be shorter than the backlog, which alone is too short to be skipped. */
+        boolean isSkippableWithOthers() {
+            return options.isPartialView()
+                    && progress.cursor() != null
+                    && backlog > options.timeline().limit()
+                    && backlog <= options.maxBacklog();
+        }
+    }
 
     /** With {@code skipsBacklogs}, no long backlog advances. */
     SyncBatch(
@@ -191,10 +206,16 @@ final class SyncBatch {
         if (unplannedRoomNumbers.hasNext()) {
             return false;
         }
-        boolean isLongBacklog = plannedRooms.element().backlog > MAX_SHORT_BACKLOG;
+        boolean isLongBacklog =
+                plannedRooms.element().backlog > MAX_SHORT_BACKLOG && !skipsWithOthers(plannedRooms.element());
         return response.byteCount >= (isLongBacklog ? maxPageBytes : WINDOW_BYTES)
                 || (isLongBacklog && skipsBacklogs)
                 || ((isLongBacklog || endsEarly) && isLate() && !isEmpty());
+    }
+
+    /** Returns whether the room gets a window because the client's rooms together are too far behind. */
+    private boolean skipsWithOthers(PlannedRoom planned) {
+        return planned.isSkippableWithOthers() && skippableEventCount > planned.options.maxBacklog();
     }
 
     private void planRoom(SyncRoom syncRoom) {
@@ -224,6 +245,7 @@ final class SyncBatch {
             keepRoomPending(planned);
         } else {
             plannedRooms.add(planned);
+            skippableEventCount += planned.isSkippableWithOthers() ? planned.backlog : 0;
         }
     }
 
@@ -361,16 +383,20 @@ final class SyncBatch {
         int freeBytes = maxPageBytes - response.byteCount;
         int maxBytes = Math.max(freeBytes / (1 + plannedRooms.size()), RoomUpdate.TYPICAL_CHUNK_BYTES);
         RoomUpdate update = new RoomUpdate(services, reader, planned.options, getHeldEndPosition(0));
-        boolean isPaged = reader.access().getEndPosition() - cursor.position() <= planned.options.maxBacklog();
+        boolean skipsWithOthers = skipsWithOthers(planned);
+        boolean isPaged = reader.access().getEndPosition() - cursor.position()
+                <= (skipsWithOthers ? planned.options.timeline().limit() : planned.options.maxBacklog());
+        // So short a backlog is indexed at once. If it were deferred, the next response might send all of it.
+        long skipDeadlineNanos = skipsWithOthers ? System.nanoTime() + MAX_SHORT_SKIP_NANOS : deadlineNanos;
         // A resent window ends at the cursor, so that the events after it still arrive without a gap.
         int endPosition = Math.min(
                 isPaged ? cursor.position() : Integer.MAX_VALUE, reader.access().getEndPosition());
-        if (freeBytes <= 0) {
+        if (freeBytes <= 0 && !skipsWithOthers) {
             deferRoom(planned);
         } else if (isPaged && !planned.options.resendsRoom()) {
             update.readPage(cursor, maxBytes, deadlineNanos);
             addUpdate(planned, reader, update);
-        } else if (update.skipToWindow(cursor, endPosition, maxBytes, deadlineNanos)) {
+        } else if (update.skipToWindow(cursor, endPosition, maxBytes, skipDeadlineNanos)) {
             addUpdate(planned, reader, update);
         } else {
             deferRoom(planned);

@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * The parameters of a /sync request, other than {@code since} and {@code timeout}.
  *
- * @param maxBacklog a client that is more events behind in a room gets a window
+ * @param maxBacklog a client that is more events behind, in a room or in all together, gets a window
  * @param config what a sliding sync asks of the room; null for /sync
  * @param resendsRoom whether the room gets a whole window and all required state, even if the client holds them
  */

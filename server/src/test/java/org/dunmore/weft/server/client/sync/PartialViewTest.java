@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.server.client.fixture.SyncClient;
 import org.dunmore.weft.server.client.fixture.TestUser;
 import org.dunmore.weft.server.client.fixture.TwoServerRoom;
@@ -42,6 +43,29 @@ class PartialViewTest extends TwoServerRoom {
         client.catchUp();
         assertThat(client.lastRoom.at("/timeline/limited").booleanValue()).isFalse();
         assertThat(client.getTexts()).endsWith("late1199", "live");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {250, 251})
+    void roomsSkipAheadOnceTheirBacklogsTogetherExceedTheLimit(int backlog) {
+        List<RoomId> roomIds =
+                Stream.generate(() -> creator.createRoom(alice)).limit(4).toList();
+        SlidingClient sliding = new SlidingClient(alice, "{'lists':{'all':{'ranges':[[0,9]],'timeline_limit':2}}}");
+        sliding.catchUp();
+        SyncClient gapless = new SyncClient(alice, roomIds.getFirst());
+        roomIds.forEach(roomId -> creator.sendTexts(roomId, "missed", backlog));
+        creator.sendTexts(room, "live", 2);
+
+        sliding.catchUp();
+        gapless.catchUp();
+
+        for (RoomId roomId : roomIds) {
+            assertThat(sliding.getTexts(roomId))
+                    .hasSize(backlog > 250 ? 2 : backlog)
+                    .endsWith("missed" + (backlog - 1));
+        }
+        assertThat(sliding.getTexts(room)).containsExactly("live0", "live1");
+        assertThat(gapless.getTexts()).hasSize(backlog);
     }
 
     @Test
