@@ -1,6 +1,6 @@
 /** @import { Room } from "./room.js" */
 import { callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
-import { getServerName, MEMBER_TYPE, MESSAGE_TYPES, POWER_TYPE, SEAL_TYPE } from "./events.js";
+import { getServerName, MEMBER_TYPE, MESSAGE_TYPES, POWER_TYPE, SEAL_TYPE, SPACE_TYPE } from "./events.js";
 import { InputError } from "./input-error.js";
 import { ADMINISTRATOR_LEVEL } from "./room-state.js";
 import { ownUserId } from "./storage.js";
@@ -47,22 +47,28 @@ export async function resolveUserId(text) {
 /**
  * @param {string} name
  * @param {string} aliasText blank for a private room
+ * @param {boolean} isSpace
  */
-export async function createRoom(name, aliasText) {
+export async function createRoom(name, aliasText, isSpace) {
   if (!name.trim()) throw new InputError("missingRoomName");
   // Keyboards for right-to-left scripts insert invisible direction marks, which must not make a room public.
   const visibleText = aliasText.replace(/\p{Default_Ignorable_Code_Point}/gu, "").trim();
   const alias = visibleText ? parseAddress("#", visibleText) : undefined;
   if (alias && alias.serverName !== getServerName(ownUserId)) throw new InputError("invalidRoomAddress");
   const publicOptions = alias && { visibility: "public", room_alias_name: alias.localPart };
-  store.selectRoom(await requestRoomCreation({ name: name.trim(), ...publicOptions }, isUnused));
+  // Whoever is invited to a space can enter its rooms, and the page shows no messages in it.
+  const spaceOptions = isSpace && {
+    creation_content: { type: SPACE_TYPE },
+    power_level_content_override: { events_default: 100, invite: 50 },
+  };
+  store.selectRoom(await requestRoomCreation({ name: name.trim(), ...publicOptions, ...spaceOptions }, isUnused));
 }
 
 /**
  * Returns whether the room has no message, and no member event but its creator's join.
  * @param {string} roomId
  */
-async function isUnused(roomId) {
+export async function isUnused(roomId) {
   try {
     const page = await callApi("GET", encodePath`/rooms/${roomId}/messages?dir=b&limit=2&filter=${ACTIVITY_FILTER}`);
     return page.chunk.length === 1;

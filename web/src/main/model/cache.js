@@ -1,4 +1,4 @@
-import { ENCRYPTION_TYPE, MEMBER_TYPE, POWER_TYPE, REACTION_TYPE, SEAL_TYPE } from "./events.js";
+import { ENCRYPTION_TYPE, MEMBER_TYPE, POWER_TYPE, REACTION_TYPE, SEAL_TYPE, SPACE_CHILD_TYPE } from "./events.js";
 import { Room } from "./room.js";
 import { listValues, ownUserId, readValue, writeValue } from "./storage.js";
 import { TOMBSTONE_TYPE } from "./upgrades.js";
@@ -13,6 +13,7 @@ const STATE_TYPES = [
   ENCRYPTION_TYPE,
   POWER_TYPE,
   SEAL_TYPE,
+  SPACE_CHILD_TYPE,
   TOMBSTONE_TYPE,
 ];
 

@@ -18,6 +18,9 @@
 export const MEMBER_TYPE = "m.room.member";
 export const POWER_TYPE = "m.room.power_levels";
 export const SEAL_TYPE = "org.dunmore.weft.seal";
+export const JOIN_RULES_TYPE = "m.room.join_rules";
+export const SPACE_TYPE = "m.space";
+export const SPACE_CHILD_TYPE = "m.space.child";
 export const REACTION_TYPE = "m.reaction";
 export const ENCRYPTED_TYPE = "m.room.encrypted";
 export const ENCRYPTION_TYPE = "m.room.encryption";

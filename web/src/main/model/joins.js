@@ -23,6 +23,7 @@ const PROGRESS_INTERVAL_MILLIS = 2000;
  * @typedef {object} PendingJoin
  * @property {string} address a room ID or an alias
  * @property {string} name
+ * @property {string} serverName
  * @property {number} startMillis
  * @property {{roomId: string, deadlineMillis: number}} [confirmation]
  * @property {JoinProgress} [progress]
@@ -118,7 +119,7 @@ export class Joins {
   async joinRoom(address, name, serverName, waitsForHeal = false) {
     if (this.isJoining(address)) return undefined;
     /** @type {PendingJoin} */
-    const entry = { address, name, startMillis: Date.now() };
+    const entry = { address, name, serverName, startMillis: Date.now() };
     this.entriesByAddress.set(address, entry);
     notifyChange();
     void pollProgress(entry);

@@ -2,7 +2,7 @@
 import { notifyChange } from "./changes.js";
 
 /** @typedef {{user_id: string, device_id: string, access_token: string, createsKeys?: boolean}} Session */
-/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "acknowledged" | "cache" | "cachedEvents" | "encrypted" | "device" | "inbox" | "revision" | "boot" | "logoutToken"} Category */
+/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "acknowledged" | "ignored" | "cache" | "cachedEvents" | "encrypted" | "device" | "inbox" | "revision" | "boot" | "logoutToken"} Category */
 
 const SESSION_KEY = "weft.session";
 /**

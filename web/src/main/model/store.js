@@ -3,6 +3,7 @@
 /** @import { Section } from "./room.js" */
 /** @import { Search } from "./search.js" */
 
+import { updateIgnoredIds } from "./abuse.js";
 import { sleepMillis } from "./api.js";
 import { deleteRoom, loadRooms, saveRoom } from "./cache.js";
 import { notifyChange } from "./changes.js";
@@ -12,6 +13,7 @@ import { FileRequests } from "./file-requests.js";
 import { Joins } from "./joins.js";
 import { KeyExchange, MAX_LISTED_DEVICE_COUNT } from "./key-exchange.js";
 import { hasKeyStore } from "./key-store.js";
+import { Knocks } from "./knocks.js";
 import { Outbox } from "./outbox.js";
 import { getTargetId, isEdit } from "./relations.js";
 import { Room } from "./room.js";
@@ -34,6 +36,7 @@ class Store {
   outbox = new Outbox(this.rooms, this.keyExchange);
   uploads = new Uploads(this.rooms, this.outbox);
   urgent = new UrgentMessages(this.outbox);
+  knocks = new Knocks();
   joins = new Joins(this.rooms);
   directChats = new DirectChats(this.rooms, this.joins);
   badges = new RoomBadges();
@@ -157,6 +160,7 @@ class Store {
     this.decryption.startRequests();
     this.outbox.startRequests((message) => this.uploads.isDelaying(message));
     if (this.hasSynced) this.urgent.startRequests();
+    this.knocks.startRequest(this.rooms);
     this.search?.startRequest();
     for (const room of this.rooms.values()) {
       room.unread.sendPendingReceipt();
@@ -252,6 +256,7 @@ class Store {
     for (const room of this.rooms.values()) room.isFromCache = true;
     this.hasSynced = false;
     this.urgent.markStale();
+    this.knocks.ownByRoomId.clear();
   }
 
   /** @param {Record<string, any>} response */
@@ -261,6 +266,8 @@ class Store {
       this.outbox.retryKeylessMessages();
       for (const room of this.rooms.values()) room.endedLogins.markStale(response.device_lists.changed);
     }
+    updateIgnoredIds(response.account_data?.events ?? []);
+    this.knocks.applySync(response.rooms ?? {});
     const unconfirmedCount = this.#listUnconfirmedRooms().length;
     for (const section of /** @type {Section[]} */ (["leave", "invite", "join"])) {
       for (const [roomId, update] of Object.entries(response.rooms?.[section] ?? {})) {

@@ -280,6 +280,49 @@ export const ENGLISH = {
   serversLackMessage: "Servers that are not known to have the message: {count}",
   serverLacksMessage: "delivery not confirmed",
 
+  // Spaces and requests to join
+  createAsSpace: "Make it a space, which groups rooms",
+  spaceRooms: "Rooms",
+  spaceIsEmpty: "This space has no rooms yet.",
+  hiddenSpaceRooms: "Further rooms that are private, or whose servers are unreachable: {count}",
+  newSpaceRoom: "New room for all members of this space",
+  existingRoom: "Existing room",
+  addToSpace: "Add to space",
+  confirmRemoveChild: "Remove {room} from the list of {space}? That does not change who can join it.",
+  memberCount: "Members: {count}",
+  whoCanJoin: "Who can join",
+  joinRuleInvite: "Invited people",
+  joinRuleKnock: "Invited people; anyone can ask",
+  joinRuleSpace: "Members of {space}",
+  joinRuleOther: "As another app has set it",
+  askToJoin: "Ask to join",
+  confirmKnock: "Ask the moderators of {room} for an invite?",
+  knockPending: "You have asked to join.",
+  knockEnded: "Your request to join has ended without an invite.",
+  knockCount: "Asking to join: {count}",
+  noticeAdmitted: "{target} was admitted as a member of a space",
+  noticeKnocked: "{user} asked to join",
+  noticeKnockEnded: "The request of {target} to join has ended",
+
+  // Abuse
+  report: "Report",
+  reportRoom: "Report this room",
+  confirmReport:
+    "Report this message to the moderators of {room} and to your server's operator? They see your name. They cannot read an encrypted message unless they are in the room.",
+  confirmRoomReport:
+    "Report {room} to your server's operator? The room's moderators see your reason, but not your name.",
+  reportSent: "Your report is saved. Moderators beyond a split get it after the heal.",
+  reportCount: "Open reports: {count}",
+  messageReportedBy: "{time}: {user} reported a message of {target}",
+  roomReported: "{time}: a member reported this room",
+  closeReport: "Mark as handled",
+  ignore: "Ignore",
+  stopIgnoring: "Stop ignoring",
+  confirmIgnore:
+    "Ignore {target}? You will not see their messages or invites in any room, not even urgent ones. They are not told.",
+  ignoredUsers: "Ignored people",
+  messageIgnored: "Message from a person whom you ignore",
+
   // Errors
   noConnection: "No connection to your server.",
   serverBusy: "Your server is busy. Try again in a moment.",

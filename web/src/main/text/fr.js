@@ -296,6 +296,50 @@ export const FRENCH = {
   serversLackMessage: "Serveurs dont on ne sait pas s’ils ont le message : {count}",
   serverLacksMessage: "remise non confirmée",
 
+  // Spaces and requests to join
+  createAsSpace: "En faire un espace, qui regroupe des salons",
+  spaceRooms: "Salons",
+  spaceIsEmpty: "Cet espace n’a pas encore de salon.",
+  hiddenSpaceRooms: "Autres salons, privés ou dont les serveurs sont injoignables : {count}",
+  newSpaceRoom: "Nouveau salon pour tous les membres de cet espace",
+  existingRoom: "Salon existant",
+  addToSpace: "Ajouter à l’espace",
+  confirmRemoveChild: "Retirer {room} de la liste de {space} ? Cela ne change pas qui peut le rejoindre.",
+  memberCount: "Membres : {count}",
+  whoCanJoin: "Qui peut rejoindre",
+  joinRuleInvite: "Les personnes invitées",
+  joinRuleKnock: "Les personnes invitées ; chacun peut demander",
+  joinRuleSpace: "Les membres de {space}",
+  joinRuleOther: "Comme défini par une autre application",
+  askToJoin: "Demander à rejoindre",
+  confirmKnock: "Demander une invitation aux modérateurs de {room} ?",
+  knockPending: "Vous avez demandé à rejoindre.",
+  knockEnded: "Votre demande s’est terminée sans invitation.",
+  knockCount: "Demandes : {count}",
+  noticeAdmitted: "{target} a été admis comme membre d’un espace",
+  noticeKnocked: "{user} a demandé à rejoindre",
+  noticeKnockEnded: "La demande de {target} est terminée",
+
+  // Abuse
+  report: "Signaler",
+  reportRoom: "Signaler ce salon",
+  confirmReport:
+    "Signaler ce message aux modérateurs de {room} et à l’opérateur de votre serveur ? Ils verront votre nom. Ils ne peuvent lire un message chiffré que s’ils sont dans le salon.",
+  confirmRoomReport:
+    "Signaler {room} à l’opérateur de votre serveur ? Les modérateurs du salon verront votre motif, mais pas votre nom.",
+  reportSent:
+    "Votre signalement est enregistré. Les modérateurs au-delà d’une coupure le recevront après le rétablissement.",
+  reportCount: "Signalements ouverts : {count}",
+  messageReportedBy: "{time} : {user} a signalé un message de {target}",
+  roomReported: "{time} : un membre a signalé ce salon",
+  closeReport: "Marquer comme traité",
+  ignore: "Ignorer",
+  stopIgnoring: "Ne plus ignorer",
+  confirmIgnore:
+    "Ignorer {target} ? Vous ne verrez plus ses messages ni ses invitations, même urgents. Cette personne n’en sera pas informée.",
+  ignoredUsers: "Personnes ignorées",
+  messageIgnored: "Message d’une personne que vous ignorez",
+
   // Errors
   noConnection: "Pas de connexion à votre serveur.",
   serverBusy: "Votre serveur est occupé. Réessayez dans un instant.",

@@ -1,7 +1,9 @@
+import { listIgnoredIds } from "../model/abuse.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { describeError } from "../text/errors.js";
 import { getText } from "../text/translate.js";
+import { IgnoredUserList } from "./abuse.js";
 import { AccountSettings } from "./account.js";
 import { AlertSettings } from "./alerts.js";
 import { Disclosure, LanguageSelector } from "./controls.js";
@@ -41,6 +43,7 @@ export function Application() {
         h(Disclosure, { label: "messagePerson" }, h(DirectMessageForm, null)),
         h(Disclosure, { label: "createRoom" }, h(CreateRoomForm, null)),
         h(Disclosure, { label: "alerts" }, h(AlertSettings, null)),
+        listIgnoredIds().length > 0 && h(Disclosure, { label: "ignoredUsers" }, h(IgnoredUserList, null)),
         h(Disclosure, { label: "encryptionKeys" }, h(KeySettings, null)),
         h(Disclosure, { label: "account" }, h(AccountSettings, null)),
         h(LanguageSelector, null),

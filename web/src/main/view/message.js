@@ -4,6 +4,7 @@
 /** @import { ReactionList } from "../model/reactions.js" */
 /** @import { Room } from "../model/room.js" */
 
+import { isIgnored } from "../model/abuse.js";
 import { redactEvent } from "../model/actions.js";
 import { LATER_USERS_PROPERTY } from "../model/addressees.js";
 import { ApiError } from "../model/api.js";
@@ -16,6 +17,7 @@ import { store } from "../model/store.js";
 import { getSuccessorId } from "../model/upgrades.js";
 import { isUrgentEvent } from "../model/urgent.js";
 import { formatDuration, formatTime, getText } from "../text/translate.js";
+import { ReportButton } from "./abuse.js";
 import { showAcknowledgements } from "./acknowledgements.js";
 import { Button, ErrorText, UserName } from "./controls.js";
 import { showConfirmation } from "./dialog.js";
@@ -40,7 +42,7 @@ import { getRoomTitle } from "./room-list.js";
  * @property {FileRequest | undefined} fileRequest
  * @property {ReactionList | undefined} reactions
  *
- * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, loggedOutUsers: string, isUnencrypted: boolean, isUrgent: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
+ * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, loggedOutUsers: string, isUnencrypted: boolean, isIgnored: boolean, isUrgent: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
  */
 
 const MemoizedMessage = memoizeComponent(Message);
@@ -70,6 +72,7 @@ export function renderMessage(room, storedEvent, delivery) {
       .listUsers(event)
       .filter((userId) => room.readers.isUnreadBy(event, userId))
       .join(getText("listSeparator")),
+    isIgnored: isIgnored(event.sender),
     isUrgent: isUrgentEvent(room, storedEvent),
     isMarked: event.event_id === store.markedEventId,
     dayOfMonth: new Date().getDate(),
@@ -81,6 +84,8 @@ export function renderMessage(room, storedEvent, delivery) {
 function Message(props) {
   const { room, event, displayName, canRedact, canSend, arrivalTime, target, targetName, fileRequest, reactions } =
     props;
+  if (props.isIgnored)
+    return h("li", { class: "notice detail", "data-event-id": event.event_id }, getText("messageIgnored"));
   const isOwn = event.sender === ownUserId;
   const targetId = getTargetId(event);
   // The quotation has the latest text. This edit may be obsolete, or belong to a removed message. If the original
@@ -122,6 +127,7 @@ function Message(props) {
           "div",
           { class: "message-actions" },
           canSend && !isEdit(event) && renderResponseButtons(room, event, props.isUnencrypted),
+          !isOwn && canSend && h(ReportButton, { room, eventId: event.event_id }),
           canRedact && h(Button, { label: "remove", action: () => confirmRedaction(room, event) }),
         ),
       ],

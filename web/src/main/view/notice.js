@@ -38,11 +38,14 @@ function selectTextKey({ type, sender, state_key: target, content, unsigned }) {
     case "join":
       return previousMembership === "join" ? "noticeRenamed" : "noticeJoined";
     case "invite":
-      return "noticeInvited";
+      return content["org.dunmore.weft.allowed_by"] ? "noticeAdmitted" : "noticeInvited";
+    case "knock":
+      return "noticeKnocked";
     case "ban":
       return content["org.dunmore.weft.copy_of"] ? "noticeBanCopied" : "noticeBanned";
     case "leave":
       if (previousMembership === "invite") return sender === target ? "noticeDeclined" : "noticeWithdrew";
+      if (previousMembership === "knock") return "noticeKnockEnded";
       if (sender === target) return "noticeLeft";
       return previousMembership === "ban" ? "noticeUnbanned" : "noticeKicked";
     default:

@@ -7,8 +7,10 @@ import { createNameFilter } from "../model/folding.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
+import { IgnoreButton, ReportButton, ReportList } from "./abuse.js";
 import { Button, Field, Form, UserName } from "./controls.js";
 import { showConfirmation } from "./dialog.js";
+import { JoinRuleForm, renderKnockList } from "./knocks.js";
 import { renderServerActions, renderUserActions } from "./moderation.js";
 import { INVITE_LABELS } from "./network.js";
 import { h, useState } from "./preact.js";
@@ -60,6 +62,8 @@ export function PeoplePanel({ room }) {
     "section",
     { class: "scrolling" },
     h("p", { id: "room-address", class: "detail" }, getText("roomAddressIs", { address: state.getAlias() || room.id })),
+    h(ReportList, { room }),
+    renderKnockList(room),
     state.hasPower(ownUserId, "invite") &&
       h(
         Form,
@@ -72,7 +76,9 @@ export function PeoplePanel({ room }) {
       ? h("p", { class: "note warning" }, getText("listMayBeIncomplete"))
       : !room.membersTask.isCurrent() && h("p", { class: "detail" }, getText("loading")),
     renderList("server-list", "servers", matchingServers, (name) => renderServer(room, name)),
+    h(JoinRuleForm, { room }),
     h(UpgradeButton, { room }),
+    h(ReportButton, { room, eventId: "" }),
     h(Button, { label: "leaveRoom", action: () => confirmLeave(room) }),
   );
 }
@@ -121,6 +127,7 @@ function renderPerson(room, userId) {
       userId !== ownUserId &&
         membership === "join" &&
         h(DirectMessageButton, { userId, prefersEncryption: room.isEncrypted() }),
+      userId !== ownUserId && membership === "join" && h(IgnoreButton, { userId }),
       renderUserActions(room, userId),
     ),
   );

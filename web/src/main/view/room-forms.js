@@ -17,9 +17,10 @@ const MAX_LISTED_SERVERS = 10;
 export function CreateRoomForm() {
   return h(
     Form,
-    { label: "create", action: ({ name, alias }) => createRoom(name, alias) },
+    { label: "create", action: ({ name, alias, space }) => createRoom(name, alias, Boolean(space)) },
     h(Field, { label: "roomName", name: "name", autocapitalize: "sentences", required: true }),
     h(Field, { label: "publicAddress", name: "alias" }),
+    h("label", { class: "checkbox" }, h("input", { type: "checkbox", name: "space" }), getText("createAsSpace")),
   );
 }
 

@@ -1,14 +1,21 @@
 /** @import { PendingJoin } from "../model/joins.js" */
 /** @import { Room } from "../model/room.js" */
+
 import { leaveRoom, startJoin } from "../model/actions.js";
 import { acceptInvite } from "../model/direct-rooms.js";
 import { toText } from "../model/events.js";
+import { InputError } from "../model/input-error.js";
+import { isSpace, listChildIds } from "../model/spaces.js";
 import { store } from "../model/store.js";
 import { getSuccessorId } from "../model/upgrades.js";
 import { formatDuration, formatNumber, getText } from "../text/translate.js";
+import { IgnoreButton } from "./abuse.js";
 import { Button, ErrorText } from "./controls.js";
+import { KnockButton, renderOwnKnocks } from "./knocks.js";
 import { h } from "./preact.js";
 import { RoomHeading } from "./room-badges.js";
+
+/** @typedef {{room: Room, title: string, className?: string}} ListEntry */
 
 /** @param {Room} room */
 export function getRoomTitle(room) {
@@ -24,7 +31,10 @@ export function RoomList() {
     "ul",
     { id: "room-list" },
     rooms.filter(({ room }) => room.section === "invite").map(renderInvite),
-    rooms.filter(({ room }) => room.section !== "invite").map((entry) => renderRoom(entry, listRooms(entry.room)[0])),
+    groupBySpace(rooms.filter(({ room }) => room.section !== "invite")).map((entry) =>
+      renderRoom(entry, listRooms(entry.room)[0]),
+    ),
+    renderOwnKnocks(),
     [...store.joins.entriesByAddress.values()]
       .filter((join) => store.rooms.get(join.address)?.section !== "invite")
       .map((join) =>
@@ -35,10 +45,33 @@ export function RoomList() {
 }
 
 /**
- * @param {{room: Room, title: string}} entry
+ * Moves the spaces to the end, each followed by those of its rooms that no earlier space has.
+ * @param {ListEntry[]} entries
+ * @returns {ListEntry[]}
+ */
+function groupBySpace(entries) {
+  const spaces = entries.filter(({ room }) => room.section === "join" && isSpace(room));
+  const spacesByChildId = new Map(
+    [...spaces].reverse().flatMap((space) => listChildIds(space.room).map((id) => [id, space])),
+  );
+  /** @param {ListEntry | undefined} space */
+  const listChildren = (space) =>
+    entries.filter((entry) => spacesByChildId.get(entry.room.id) === space && !spaces.includes(entry));
+  return [
+    ...listChildren(undefined),
+    ...spaces.flatMap((space) => [
+      { ...space, className: "space" },
+      ...listChildren(space).map((entry) => ({ ...entry, className: "space-child" })),
+    ]),
+  ];
+}
+
+/**
+ * @param {ListEntry} entry
  * @param {Room} currentRoom the room in which its conversation continues
  */
-function renderRoom({ room, title }, currentRoom) {
+function renderRoom({ room, title, className }, currentRoom) {
+  const knockCount = store.knocks.listKnocks(room).length;
   const isOpen = room === store.getOpenRoom();
   const messages = store.outbox.messages.filter((message) => message.roomId === room.id);
   const hasRefusal =
@@ -48,12 +81,13 @@ function renderRoom({ room, title }, currentRoom) {
   if (isEarlierChat && !isOpen && !hasRefusal && !isWaiting && !room.hasDraft() && room.unread.count === 0) return null;
   return h(
     "li",
-    { key: room.id },
+    { key: room.id, class: className },
     h(
       "button",
       { type: "button", class: "room", "aria-current": isOpen, onClick: () => store.selectRoom(room.id) },
       h(RoomHeading, { room, title }),
       (isEarlierChat || getSuccessorId(room)) && h("span", { class: "label" }, getText("earlierChat")),
+      knockCount > 0 && h("span", { class: "label warning" }, getText("knockCount", { count: knockCount })),
       hasRefusal && h("span", { class: "label error" }, getText("notSent")),
       isWaiting && h("span", { class: "label warning" }, getText("messageWaiting")),
       room.section === "leave"
@@ -75,11 +109,21 @@ function renderInvite({ room, title }) {
     join && renderJoinState(join),
     !join && h(Button, { label: "accept", class: "primary", action: () => acceptInvite(room) }),
     !join && h(Button, { label: "decline", action: () => leaveRoom(room) }),
+    !join && h(IgnoreButton, { userId: toText(room.getOwnMemberEvent()?.sender) }),
   );
 }
 
 /** @param {PendingJoin} join */
-export function renderJoinState({ address, startMillis, progress, failure, suggestedAlias, isUnreachable }) {
+export function renderJoinState({
+  address,
+  name,
+  serverName,
+  startMillis,
+  progress,
+  failure,
+  suggestedAlias,
+  isUnreachable,
+}) {
   const removeEntry = () => store.joins.removeEntry(address);
   /** @param {string} alias */
   const joinAlias = (alias) => {
@@ -102,6 +146,9 @@ export function renderJoinState({ address, startMillis, progress, failure, sugge
     ? [
         h(ErrorText, { error: failure }),
         suggestedAlias && h(Button, { label: "join", class: "primary", action: () => joinAlias(suggestedAlias) }),
+        failure instanceof InputError &&
+          failure.textKey === "joinForbidden" &&
+          h(KnockButton, { address, name, serverName }),
         h(Button, { label: "close", action: removeEntry }),
       ]
     : [

@@ -2,6 +2,7 @@
 
 import { forgetRoom } from "../model/actions.js";
 import { toText } from "../model/events.js";
+import { isSpace } from "../model/spaces.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { getSuccessorId } from "../model/upgrades.js";
@@ -14,6 +15,7 @@ import { PeoplePanel } from "./people.js";
 import { Fragment, h } from "./preact.js";
 import { formatLateCount } from "./room-badges.js";
 import { getRoomTitle } from "./room-list.js";
+import { SpacePanel } from "./space.js";
 import { TimelineView } from "./timeline.js";
 import { renderPredecessorLinks, renderSuccessorLink } from "./upgrade.js";
 
@@ -24,6 +26,9 @@ const PANELS = /** @type {const} */ ([
   { name: "late", component: LatePanel },
   { name: "people", component: PeoplePanel },
 ]);
+
+/** A space has no chat. Its first tab keeps the name under which the store opens every room. */
+const SPACE_PANELS = /** @type {const} */ ([{ name: "chat", component: SpacePanel }, PANELS[1], PANELS[3]]);
 
 const REMOVAL_KEYS = /** @type {const} */ ({
   ban: "youWereBanned",
@@ -36,8 +41,10 @@ const REMOVAL_KEYS = /** @type {const} */ ({
 /** @param {{room: Room}} props */
 export function RoomView({ room }) {
   const isJoined = room.section === "join";
+  const knockCount = store.knocks.listKnocks(room).length;
   const lateCount = formatLateCount(room);
-  const panel = PANELS.find(({ name }) => isJoined && name === store.panel) ?? PANELS[0];
+  const panels = isJoined && isSpace(room) ? SPACE_PANELS : PANELS;
+  const panel = panels.find(({ name }) => isJoined && name === store.panel) ?? panels[0];
   return h(
     "main",
     { id: "room" },
@@ -61,7 +68,7 @@ export function RoomView({ room }) {
       h(
         "div",
         { id: "tabs" },
-        PANELS.map(({ name }) =>
+        panels.map(({ name, component }) =>
           h(
             "button",
             {
@@ -70,7 +77,8 @@ export function RoomView({ room }) {
               title: name === "late" && lateCount ? getText("lateBadge", { count: lateCount }) : undefined,
               onClick: () => store.selectPanel(name),
             },
-            getText(name),
+            getText(component === SpacePanel ? "spaceRooms" : name),
+            name === "people" && knockCount > 0 && h("span", { class: "count", "aria-hidden": true }, knockCount),
             name === "late" && lateCount && h("span", { class: "count", "aria-hidden": true }, lateCount),
           ),
         ),

@@ -28,7 +28,7 @@ export function UrgentBanner() {
     h(
       "ul",
       { id: "urgent", class: "error", role: "alert" },
-      entries.toReversed().map(renderEntry),
+      entries.map(renderEntry).reverse(),
       furtherCount > 0 && h("li", { class: "detail" }, getText("furtherUrgent", { count: furtherCount })),
     )
   );

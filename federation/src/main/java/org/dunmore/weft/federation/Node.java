@@ -555,6 +555,16 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
+    public ServerIdentity getIdentity() {
+        return context.identity();
+    }
+
+    @Override
+    public TrustRoot getTrustRoot() {
+        return context.trustRoot();
+    }
+
+    @Override
     public void addInviteListener(Consumer<String> listener) {
         invites.addListener(listener);
     }

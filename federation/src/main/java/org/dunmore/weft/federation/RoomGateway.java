@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -97,6 +99,11 @@ public interface RoomGateway {
 
     /** Asks the members of {@code room} for those of {@code fileIds} that the event at {@code position} cites, which verifies its citations. */
     void fetchCitedFiles(Room room, int position, Set<String> fileIds, String userId);
+
+    /** Returns the key with which this server signs its statements for rooms that it is not in. */
+    ServerIdentity getIdentity();
+
+    TrustRoot getTrustRoot();
 
     RecoveryGate getRecovery();
 

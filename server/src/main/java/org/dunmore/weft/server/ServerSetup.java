@@ -1,12 +1,11 @@
 package org.dunmore.weft.server;
 
-import io.netty.handler.ssl.SslContext;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.config.ConfigException;
-import org.dunmore.weft.server.config.HttpsCredentials;
 import org.dunmore.weft.server.config.PemFiles;
+import org.dunmore.weft.server.config.ReloadingTls;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rootCertificate X.509 DER
  * @param clientTls null for plain HTTP
- * @param httpsExpiryMillis the end of the validity of the certificate in {@code clientTls}
  */
 public record ServerSetup(
         ServerConfig config,
@@ -24,14 +22,12 @@ public record ServerSetup(
         TrustRoot trustRoot,
         ServerIdentity identity,
         String adminToken,
-        @Nullable SslContext clientTls,
-        @Nullable Long httpsExpiryMillis) {
+        @Nullable ReloadingTls clientTls) {
 
     /** Throws {@link ConfigException}. */
     public static ServerSetup load(ServerConfig config, TimeSource time) {
         TrustRoot trustRoot = PemFiles.readTrustRoot(config);
         ServerConfig.ClientTls tlsFiles = config.client().tls();
-        HttpsCredentials https = tlsFiles == null ? null : HttpsCredentials.read(tlsFiles);
         return new ServerSetup(
                 config,
                 time,
@@ -39,7 +35,11 @@ public record ServerSetup(
                 trustRoot,
                 PemFiles.readIdentity(config, trustRoot),
                 config.admin().readToken(),
-                https == null ? null : https.createContext(),
-                https == null ? null : https.getExpiryMillis());
+                tlsFiles == null ? null : new ReloadingTls(tlsFiles));
+    }
+
+    /** Returns the end of the validity of the served HTTPS certificate, or null for plain HTTP. */
+    public @Nullable Long httpsExpiryMillis() {
+        return clientTls == null ? null : clientTls.getExpiryMillis();
     }
 }

@@ -146,6 +146,10 @@ public enum Table {
     REDACTED_MESSAGES(0xB2, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     REQUESTED_WITHDRAWALS(0x7B, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
 
+    // Knocks and abuse reports: 0x72-0x73
+    KNOCKS(0x72, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
+    ABUSE_REPORTS(0x73, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
+
     // Admission: 0x90-0x91
     FLOODING_KEYS(0x90, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     DELIVERED_FORKS(0x91, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),

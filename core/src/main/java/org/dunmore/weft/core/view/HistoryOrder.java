@@ -6,7 +6,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -27,6 +30,7 @@ public final class HistoryOrder {
     private static final int SLICE_EVENT_COUNT = 4096;
     private static final int SLICE_PAGE_COUNT = 128;
     private static final int LOCATIONS_PER_PAGE = 512;
+    private static final int MAX_CROSSING_COUNT = 8;
 
     private final KeyValueStore store;
     private final Room room;
@@ -146,6 +150,28 @@ public final class HistoryOrder {
             }
         }
         return positions;
+    }
+
+    /**
+     * Returns the positions of the indexed events that are nearest to {@code timestamp} in the direction, the nearest first. It
+     * reads the blocks on both sides of each point at which the order crosses {@code timestamp}; wrong clocks cause several.
+     */
+    public IntStream streamNearestPositions(long timestamp, boolean backward) {
+        Comparator<OrderKey> order =
+                Comparator.comparingLong(OrderKey::timestamp).thenComparingInt(OrderKey::position);
+        int blockCount = summariesByRank.size();
+        IntPredicate reachesTimestamp = rank -> rank == blockCount
+                || (rank >= 0 && summariesByRank.get(rank).maxKey.timestamp() >= timestamp);
+        return IntStream.rangeClosed(0, blockCount)
+                .filter(rank -> reachesTimestamp.test(rank) && !reachesTimestamp.test(rank - 1))
+                .limit(MAX_CROSSING_COUNT)
+                .flatMap(rank -> IntStream.range(Math.max(0, rank - 1), Math.min(blockCount, rank + 2)))
+                .distinct()
+                .mapToObj(rank -> getBlock(summariesByRank.get(rank)))
+                .flatMap(block -> IntStream.range(0, block.size).mapToObj(block::getKey))
+                .filter(key -> backward ? key.timestamp() <= timestamp : key.timestamp() >= timestamp)
+                .sorted(backward ? order.reversed() : order)
+                .mapToInt(OrderKey::position);
     }
 
     /** Compares two indexed events by their index in the order. */

@@ -21,6 +21,7 @@ import org.dunmore.weft.server.http.Router;
 /** The routes of docs/reference/admin-api.md, and their authentication. */
 public final class AdminApi {
     public static final String PATH_PREFIX = "/_weft/admin/v1";
+    private static final String SYNAPSE_PREFIX = "/_synapse/admin";
 
     private final Router router = new Router();
     private final byte[] token;
@@ -71,6 +72,14 @@ public final class AdminApi {
         api.addAsyncRoute("POST", "/users/reactivate", serverLog.awaitRowsAsync(accounts::reactivateUser));
         api.addRoute("POST", "/registration_tokens", accounts::createToken);
         api.addAsyncRoute("POST", "/registration_tokens/delete", serverLog.awaitRows(accounts::deleteToken));
+        ReportAdminEndpoints reports = new ReportAdminEndpoints(
+                context.clientApi().getReportQueue(), context.server().rooms());
+        api.addAsyncRoute("GET", "/reports", serverLog.awaitRows(reports::listReports));
+        api.addAsyncRoute("POST", "/reports/{reportId}/close", serverLog.awaitRows(reports::closeReport));
+        api.addTokenRoute("GET", SYNAPSE_PREFIX + "/v1/event_reports", serverLog.awaitRows(reports::listEventReports));
+        api.addTokenRoute(
+                "DELETE", SYNAPSE_PREFIX + "/v1/event_reports/{reportId}", serverLog.awaitRows(reports::closeReport));
+
         DiskPurger purger = new DiskPurger(context);
         purger.startSchedule();
         context.diskBudget().startEnforcing(purger);
@@ -159,7 +168,11 @@ public final class AdminApi {
     }
 
     private void addAsyncRoute(String method, String path, Router.AsyncHandler handler) {
-        router.addAsyncRoute(method, PATH_PREFIX + path, request -> {
+        addTokenRoute(method, PATH_PREFIX + path, handler);
+    }
+
+    private void addTokenRoute(String method, String fullPath, Router.AsyncHandler handler) {
+        router.addAsyncRoute(method, fullPath, request -> {
             if (!MessageDigest.isEqual(request.getAccessToken().getBytes(UTF_8), token)) {
                 throw new MatrixException(401, "M_UNKNOWN_TOKEN", "the token is not the content of admin.token_file");
             }

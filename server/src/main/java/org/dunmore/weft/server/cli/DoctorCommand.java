@@ -177,7 +177,7 @@ final class DoctorCommand implements Callable<Integer> {
             printFinding(
                     Level.WARNING,
                     "clients",
-                    "the running server does not present the HTTPS certificate of client.tls_certificate_file; restart it");
+                    "the running server does not present the HTTPS certificate of client.tls_certificate_file; its log names the cause, or else restart it");
             if (servedExpiryMillis != null) {
                 checkHttpsExpiry("the running server's HTTPS certificate", servedExpiryMillis);
             }

@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             ServerCommand.class,
             UserCommand.class,
             RoomCommand.class,
+            ReportCommand.class,
             TokenCommand.class,
             KeyCommand.class,
             DataCommand.Backup.class,

@@ -2,15 +2,20 @@ package org.dunmore.weft.server.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.security.GeneralSecurityException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.sync.TimelineApi;
+import org.dunmore.weft.server.config.ClientServices;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -20,6 +25,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** Tells clients what this server offers. */
 final class CapabilityEndpoints {
     private static final int LATEST_MINOR_VERSION = 12;
+    private static final long TURN_TTL_SECONDS = 86_400;
+    private static final String TURN_ALGORITHM = "HmacSHA1";
 
     private CapabilityEndpoints() {}
 
@@ -46,7 +53,7 @@ final class CapabilityEndpoints {
         // After a 404, Element repeats these requests or shows an error in its settings.
         routes.addRoute("GET", "/account/3pid", (_, _) -> Response.fromJson(Map.of("threepids", List.of())));
         routes.addRoute("GET", "/thirdparty/protocols", (_, _) -> Response.EMPTY_OBJECT);
-        routes.addRoute("GET", "/voip/turnServer", (_, _) -> refuseFeature("a TURN server"));
+        routes.addRoute("GET", "/voip/turnServer", (_, session) -> createTurnCredentials(context, session.userId()));
     }
 
     private static Response getDiscoveryInformation(ServerContext context, Request request) {
@@ -57,12 +64,26 @@ final class CapabilityEndpoints {
         if (context.config().client().maxEncryptedMembers() == 0) {
             information.putObject("io.element.e2ee").put("default", false).put("force_disable", true);
         }
-        return Response.fromJson(information);
+        return Response.fromJson(
+                information.setAll(context.config().client().services().wellKnown()));
     }
 
-    private static Response refuseFeature(String feature) {
-        return MatrixException.createForbiddenError("this server does not offer " + feature)
-                .toResponse();
+    /** Returns credentials of coturn's {@code use-auth-secret}, which that server verifies without asking this one. */
+    private static Response createTurnCredentials(ServerContext context, String userId) {
+        ClientServices services = context.config().client().services();
+        if (services.turnUris().isEmpty()) {
+            throw MatrixException.createForbiddenError("this server does not offer a TURN server");
+        }
+        String username = (context.time().getWallMillis() / 1000 + TURN_TTL_SECONDS) + ":" + userId;
+        try {
+            Mac mac = Mac.getInstance(TURN_ALGORITHM);
+            mac.init(new SecretKeySpec(services.turnSecret().getBytes(UTF_8), TURN_ALGORITHM));
+            String password = Base64.getEncoder().encodeToString(mac.doFinal(username.getBytes(UTF_8)));
+            return Response.fromJson(Map.of(
+                    "uris", services.turnUris(), "username", username, "password", password, "ttl", TURN_TTL_SECONDS));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every Java platform has " + TURN_ALGORITHM, e);
+        }
     }
 
     private static Response createResponse(String json) {

@@ -5,6 +5,8 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.media.MediaReader;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.abuse.ReportEndpoints;
+import org.dunmore.weft.server.client.abuse.ReportQueue;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.Devices;
 import org.dunmore.weft.server.client.account.LoginEndpoints;
@@ -21,18 +23,22 @@ import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.keys.KeysApi;
 import org.dunmore.weft.server.client.levels.LevelEdits;
 import org.dunmore.weft.server.client.pusher.PushApi;
+import org.dunmore.weft.server.client.room.Admissions;
 import org.dunmore.weft.server.client.room.Aliases;
 import org.dunmore.weft.server.client.room.CatchUpInterceptor;
 import org.dunmore.weft.server.client.room.CreateRoomEndpoint;
 import org.dunmore.weft.server.client.room.LostChangeNotifier;
 import org.dunmore.weft.server.client.room.MembershipEndpoints;
 import org.dunmore.weft.server.client.room.Memberships;
+import org.dunmore.weft.server.client.room.PasswordReminder;
 import org.dunmore.weft.server.client.room.Profiles;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.room.RoomDirectory;
+import org.dunmore.weft.server.client.room.RoomSummaryEndpoint;
 import org.dunmore.weft.server.client.room.RoomUpgrades;
 import org.dunmore.weft.server.client.room.RoomUsage;
 import org.dunmore.weft.server.client.room.SendEndpoints;
+import org.dunmore.weft.server.client.room.ServerAcls;
 import org.dunmore.weft.server.client.room.ServerNotices;
 import org.dunmore.weft.server.client.room.SpaceHierarchy;
 import org.dunmore.weft.server.client.room.SpaceRooms;
@@ -65,6 +71,7 @@ public final class ClientApi {
     private final ServiceApi serviceApi;
     private final RoomUpgrades upgrades;
     private final RoomUsage roomUsage;
+    private final ReportEndpoints reports;
     private final RegistrationTokens registrationTokens;
 
     public ClientApi(ServerContext context) {
@@ -103,11 +110,22 @@ public final class ClientApi {
         roomUsage = new RoomUsage(context, accounts, memberships);
         aliases.addRoutes(routes);
         directory.addRoutes(routes);
-        new SpaceHierarchy(new SpaceRooms(context, queries, directory, this::getView)).addRoutes(routes);
+        SpaceRooms spaceRooms = new SpaceRooms(context, queries, directory, this::getView);
+        new SpaceHierarchy(spaceRooms).addRoutes(routes);
+        new RoomSummaryEndpoint(spaceRooms, aliases, memberships).addRoutes(routes);
+        Admissions admissions = new Admissions(
+                context,
+                rooms,
+                memberships,
+                queries,
+                directory,
+                spaceRooms,
+                this::getView,
+                userId -> getTimeline().wakeUser(userId));
         UserPublisher.startPublishing(context, accounts, profiles);
         new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
         new CreateRoomEndpoint(context, memberships, aliases, directory, transactions).addRoutes(routes);
-        membershipEndpoints = new MembershipEndpoints(routes, rooms, memberships, aliases);
+        membershipEndpoints = new MembershipEndpoints(routes, rooms, memberships, aliases, admissions);
         membershipEndpoints.addRoutes(userId -> getTimeline().hasMissingJoin(userId));
 
         Counter stream = new Counter(context.store(), "stream");
@@ -130,17 +148,20 @@ public final class ClientApi {
         typing.addRoutes(routes, rooms);
         timeline = new TimelineApi(
                 context,
-                new UserData(routes, transactions, memberships, filters, stream, accountData, receipts, typing));
+                new UserData(
+                        routes, transactions, memberships, admissions, filters, stream, accountData, receipts, typing));
         timeline.addRoutes(router);
         router.addRoute("GET", "/_weft/client/v1/boot", request -> {
             var _ = routes.authenticateRequest(request);
             return Response.fromJson(Map.of("boot_id", Long.toHexString(timeline.getBootId())));
         });
         typing.loadStamps();
-        LostChangeNotifier notifier = new LostChangeNotifier(
-                context,
-                new ServerNotices(context, rooms, memberships, accounts::canBeMember, accountData::tagNoticeRoom),
-                this::getView);
+        ServerNotices notices =
+                new ServerNotices(context, rooms, memberships, accounts::canBeMember, accountData::tagNoticeRoom);
+        LostChangeNotifier notifier = new LostChangeNotifier(context, notices, this::getView);
+        reports = new ReportEndpoints(context, rooms, keys.getServerMessages(), notices, this::getView);
+        reports.addRoutes(routes);
+        routes.setTemporaryPasswordListener(new PasswordReminder(context, notices)::remindUser);
         upgrades = new RoomUpgrades(
                 new RoomUpgrades.Services(
                         context, rooms, memberships, aliases, directory, accountData::copyRoomSettings, notifier),
@@ -156,6 +177,7 @@ public final class ClientApi {
                         levelEdits,
                         keys.getCitations(),
                         upgrades,
+                        new ServerAcls(context, rooms),
                         this::getView)
                 .addRoutes();
         notifier.startChecks();
@@ -171,7 +193,13 @@ public final class ClientApi {
         serviceApi = new ServiceApi(context, serviceSessions, accounts, timeline, aliases::listAliases);
         serviceApi.addRoutes(routes);
         new BanQueries(context, queries).addRoutes(routes);
-        new UrgentEndpoints(context, routes, rooms, this::getView).addRoutes();
+        new UrgentEndpoints(
+                        context,
+                        routes,
+                        rooms,
+                        this::getView,
+                        userId -> accountData.getPushRules(userId).getIgnoredIds())
+                .addRoutes();
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability, receipts).addRoutes();
     }
@@ -200,6 +228,10 @@ public final class ClientApi {
 
     public Router getRouter() {
         return router;
+    }
+
+    public ReportQueue getReportQueue() {
+        return reports.getQueue();
     }
 
     public RoomUsage getRoomUsage() {

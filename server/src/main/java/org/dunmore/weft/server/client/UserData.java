@@ -7,6 +7,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.Counter;
@@ -14,6 +15,7 @@ import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.render.ReadMarker;
 import org.dunmore.weft.server.client.render.UserDataSource;
 import org.dunmore.weft.server.client.render.Viewer;
+import org.dunmore.weft.server.client.room.Admissions;
 import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.client.room.Transactions;
 import org.dunmore.weft.server.client.userdata.AccountData;
@@ -24,12 +26,14 @@ import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Supplies the reading endpoints with the data that the other endpoints store. */
 record UserData(
         SessionRouter routes,
         Transactions transactions,
         Memberships memberships,
+        Admissions admissions,
         Filters filters,
         Counter stream,
         AccountData accountData,
@@ -120,6 +124,21 @@ record UserData(
     @Override
     public boolean isInviteWithheld(String userId, RoomId roomId) {
         return memberships.isInviteWithheld(userId, roomId);
+    }
+
+    @Override
+    public List<RoomGateway.RemoteInvite> listOwnKnocks(String userId) {
+        return admissions.getOutgoingKnocks().listKnocks(userId);
+    }
+
+    @Override
+    public List<ObjectNode> listPublishedKnocks(Room room) {
+        return admissions.getPublishedKnocks().listMemberEvents(room);
+    }
+
+    @Override
+    public @Nullable ObjectNode findPublishedKnock(Room room, String userId) {
+        return admissions.getPublishedKnocks().findMemberEvent(room, userId);
     }
 
     @Override

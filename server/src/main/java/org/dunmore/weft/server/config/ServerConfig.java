@@ -141,6 +141,7 @@ public record ServerConfig(
             int maxEncryptedMembers,
             List<String> pushGateways,
             List<ApplicationService> applicationServices,
+            ClientServices services,
             @Nullable ClientTls tls) {
         public static final String DEFAULT_LISTEN = "0.0.0.0:8008";
         public static final int DEFAULT_MAX_ENCRYPTED_MEMBERS = 250;
@@ -159,6 +160,7 @@ public record ServerConfig(
                             .map(url -> parseGatewayUrl(table, url))
                             .toList(),
                     RegistrationFile.readServices(table.getPaths("application_service_files", "sms.yaml")),
+                    ClientServices.read(table),
                     hasTls
                             ? new ClientTls(
                                     table.getRequiredPath("tls_certificate_file"),

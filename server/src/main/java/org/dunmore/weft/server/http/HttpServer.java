@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.Sockets;
 import org.jspecify.annotations.Nullable;
@@ -61,10 +62,11 @@ public final class HttpServer {
     /**
      * Listens until the event loop stops. Call it once, from any thread.
      *
-     * @param tls null for plain HTTP
+     * @param tls is called for each connection; null for plain HTTP
      * @return the bound address, or the cause of the failure
      */
-    public CompletableFuture<InetSocketAddress> bindListener(InetSocketAddress address, @Nullable SslContext tls) {
+    public CompletableFuture<InetSocketAddress> bindListener(
+            InetSocketAddress address, @Nullable Supplier<SslContext> tls) {
         long intervalMillis = limits.timeoutMillis() / TIMEOUT_CHECKS_PER_TIMEOUT;
         var _ = eventLoop.scheduleWithFixedDelay(
                 () -> List.copyOf(connections).forEach(HttpConnection::closeIfTimedOut),
@@ -80,7 +82,7 @@ public final class HttpServer {
         return connections.size();
     }
 
-    private void acceptConnection(SocketChannel channel, @Nullable SslContext tls) {
+    private void acceptConnection(SocketChannel channel, @Nullable Supplier<SslContext> tls) {
         HttpConnection connection = new HttpConnection(this, channel);
         connections.add(connection);
         channel.closeFuture().addListener(_ -> {
@@ -95,7 +97,7 @@ public final class HttpServer {
         channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
         channel.pipeline().addLast(connection.reader.throttle);
         if (tls != null) {
-            channel.pipeline().addLast(connection.createTlsHandler(tls));
+            channel.pipeline().addLast(connection.createTlsHandler(tls.get()));
         }
         channel.pipeline()
                 .addLast(connection.reader.createInputCounter(), createDecoder(), connection.reader, connection);

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.dunmore.weft.server.config.HttpsCredentials;
+import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.config.ServerConfig.ClientTls;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,7 +71,7 @@ class HttpsSetupTest {
     }
 
     @Test
-    void doctorWarnsWhileTheServedCertificateExpiresSoon() throws Exception {
+    void renewedCertificateIsServedOnceBothFilesAreValid() throws Exception {
         try (LocalFederation federation = new LocalFederation(directory)) {
             federation.addServer("north");
             federation.stopServer("north");
@@ -79,10 +80,19 @@ class HttpsSetupTest {
             createFiles("https", ECDSA + " -days 2");
             federation.startServer("north");
 
-            createFiles("https", ECDSA + " -days 90");
+            int port = ServerConfig.load(federation.getConfigFile("north"))
+                    .client()
+                    .listen()
+                    .getPort();
+            ClientTls renewed = createFiles("renewed", ECDSA + " -days 90");
 
+            Files.move(renewed.certificateFile(), directory.resolve("https.crt"), StandardCopyOption.REPLACE_EXISTING);
+            assertThat(runOpenSsl("s_client -connect 127.0.0.1:" + port)).containsPattern("subject=CN ?= ?https");
+            Files.move(renewed.keyFile(), directory.resolve("https.key"), StandardCopyOption.REPLACE_EXISTING);
+
+            assertThat(runOpenSsl("s_client -connect 127.0.0.1:" + port)).containsPattern("subject=CN ?= ?renewed");
             assertThat(LocalFederation.runCommand("doctor", "--config", federation.getConfigFile("north")))
-                    .containsPattern("warning +clients +.*HTTPS certificate");
+                    .doesNotContainPattern("warning +clients +.*HTTPS certificate");
         }
     }
 
@@ -92,12 +102,14 @@ class HttpsSetupTest {
         return new ClientTls(directory.resolve(name + ".crt"), directory.resolve(name + ".key"));
     }
 
-    private void runOpenSsl(String arguments) throws Exception {
+    private String runOpenSsl(String arguments) throws Exception {
         Process process = new ProcessBuilder(("openssl " + arguments).split(" "))
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
                 .start();
+        process.getOutputStream().close();
         String output = process.inputReader().readAllAsString();
         assertThat(process.waitFor()).as(output).isZero();
+        return output;
     }
 }

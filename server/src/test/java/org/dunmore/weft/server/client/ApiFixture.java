@@ -40,6 +40,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.config.ApplicationService;
+import org.dunmore.weft.server.config.ClientServices;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -69,6 +70,7 @@ final class ApiFixture implements TimeSource, CommitGate {
     boolean storageAvailable = true;
     List<String> pushGateways = List.of();
     List<ApplicationService> applicationServices = List.of();
+    ClientServices clientServices = ClientServices.NONE;
     RoomRegistry rooms;
     ServerContext context;
     ClientApi api;
@@ -146,6 +148,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 ServerConfig.Client.DEFAULT_MAX_ENCRYPTED_MEMBERS,
                 pushGateways,
                 applicationServices,
+                clientServices,
                 null);
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null, null);
@@ -154,6 +157,8 @@ final class ApiFixture implements TimeSource, CommitGate {
         rooms = new RoomRegistry(meteredStore, identity, () -> nowMillis + eventClockOffsetMillis);
         gateway.replicatedStore = new ReplicatedStore(
                 meteredStore, identity, DataLoss.isStoredSinceUpgrade(store), new Random()::nextLong);
+        gateway.identity = identity;
+        gateway.trustRoot = AUTHORITY.getTrustRoot();
         gateway.observeRooms(rooms);
         context = new ServerContext(
                 config,

@@ -132,7 +132,7 @@ class CreateRoomTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            400 | M_UNSUPPORTED_ROOM_VERSION | {'room_version':'11'}
+            400 | M_UNSUPPORTED_ROOM_VERSION | {'room_version':'5'}
             400 | M_INVALID_PARAM            | {'preset':'other'}
             400 | M_INVALID_PARAM            | {'room_alias_name':'a b'}
             400 | M_INVALID_PARAM            | {'room_alias_name':'a:b'}

@@ -16,6 +16,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -57,6 +59,8 @@ final class FakeGateway implements RoomGateway {
 
     RecoveryGate recovery = new FinishedRecovery();
     ReplicatedStore replicatedStore;
+    ServerIdentity identity;
+    TrustRoot trustRoot;
     int syncedResponseCount;
     boolean logVerified = true;
     boolean mayLackRows;
@@ -230,6 +234,16 @@ final class FakeGateway implements RoomGateway {
                 receiptListener = listener;
             }
         };
+    }
+
+    @Override
+    public ServerIdentity getIdentity() {
+        return identity;
+    }
+
+    @Override
+    public TrustRoot getTrustRoot() {
+        return trustRoot;
     }
 
     @Override

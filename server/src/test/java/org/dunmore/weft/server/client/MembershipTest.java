@@ -123,12 +123,6 @@ class MembershipTest {
         server.registerUser("nobody");
     }
 
-    @Test
-    void serverAclIsRefusedBecauseNoServerEnforcesIt() {
-        amal.put("/rooms/" + roomId + "/state/m.room.server_acl", "{'allow':['*'],'deny':['b.test']}")
-                .assertError(403, "M_FORBIDDEN");
-    }
-
     private void inviteAndJoinBo() {
         amal.changeMembership(roomId, "invite", bo.id).assertOk();
         bo.joinRoom(roomId).assertOk();

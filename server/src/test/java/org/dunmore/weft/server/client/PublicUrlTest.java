@@ -32,7 +32,17 @@ class PublicUrlTest {
             head.headers().add(parts[0], parts[1]);
         }
         var config = new ServerConfig.Client(
-                null, null, false, isTrusted ? Set.of(proxy) : Set.of(), setting, null, 0, List.of(), List.of(), null);
+                null,
+                null,
+                false,
+                isTrusted ? Set.of(proxy) : Set.of(),
+                setting,
+                null,
+                0,
+                List.of(),
+                List.of(),
+                null,
+                null);
 
         assertThat(PublicUrl.getUrl(config, new Request(head, new byte[0], proxy)))
                 .isEqualTo(expected);

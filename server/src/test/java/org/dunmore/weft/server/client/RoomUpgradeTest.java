@@ -95,7 +95,7 @@ class RoomUpgradeTest {
         String path = "/rooms/" + roomId + "/upgrade";
         requestUpgrade(bo, roomId).assertError(403, "M_FORBIDDEN");
         requestUpgrade(west.registerUser("stranger"), roomId).assertError(403, "M_FORBIDDEN");
-        amal.post(path, "{'new_version':'9'}").assertError(400, "M_UNSUPPORTED_ROOM_VERSION");
+        amal.post(path, "{'new_version':'5'}").assertError(400, "M_UNSUPPORTED_ROOM_VERSION");
         amal.post(path, "{}").assertError(400, "M_MISSING_PARAM");
         amal.post(path, "{'new_version':'12','additional_creators':['bo']}").assertError(400, "M_INVALID_PARAM");
         amal.get("/joined_rooms").assertBody("{'joined_rooms':['%s']}".formatted(roomId));

@@ -561,9 +561,8 @@ class HttpServerTest implements CommitGate {
         X509Certificate certificate = (X509Certificate)
                 CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(issued.encoded()));
         server = new HttpServer(eventLoop, this, router, limits);
-        address = server.bindListener(
-                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                        SslContextBuilder.forServer(key, certificate).build())
+        var tls = SslContextBuilder.forServer(key, certificate).build();
+        address = server.bindListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> tls)
                 .join();
     }
 

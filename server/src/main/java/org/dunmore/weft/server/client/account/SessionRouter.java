@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
@@ -34,6 +35,7 @@ public final class SessionRouter {
     private final ServiceSessions services;
     private final RateLimiter writeLimiter;
     private final RateLimiter bulkEventLimiter;
+    private Consumer<String> temporaryPasswordListener = _ -> {};
 
     public SessionRouter(
             ServerContext context, Router router, Devices devices, Accounts accounts, ServiceSessions services) {
@@ -135,9 +137,15 @@ public final class SessionRouter {
     /** Throws {@link MatrixException} while the user has a temporary password. */
     public void requireOwnPassword(Session session) {
         if (accounts.hasTemporaryPassword(session.userId())) {
+            temporaryPasswordListener.accept(session.userId());
             throw MatrixException.createForbiddenError(
                     "your password is temporary; change it in your account settings first");
         }
+    }
+
+    /** Sets the callback for the user of each request that {@link #requireOwnPassword} refuses. */
+    public void setTemporaryPasswordListener(Consumer<String> listener) {
+        temporaryPasswordListener = listener;
     }
 
     /** Throws {@link MatrixException} unless the user may write {@code eventCount} events with one request. */

@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.client.common;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.concurrent.CompletionException;
 import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.federation.RemoteFailureException;
@@ -49,6 +52,17 @@ public final class ClientErrors {
                 };
             default -> exception;
         };
+    }
+
+    /** Returns the exception with which a stage of a future has failed. */
+    public static Throwable unwrapException(Throwable failure) {
+        return failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+    }
+
+    /** Returns whether a client would get {@code errorCode} for {@code failure}. */
+    public static boolean hasErrorCode(Throwable failure, String errorCode) {
+        return mapException(unwrapException(failure)) instanceof MatrixException error
+                && error.getErrorCode().equals(errorCode);
     }
 
     /** Returns the retryable error of a server that may lack {@code subject} after a data loss. */

@@ -3,14 +3,19 @@ package org.dunmore.weft.server.client.history;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.server.client.render.Aggregations;
 import org.dunmore.weft.server.client.render.EventFilter;
@@ -82,6 +87,39 @@ public final class HistoryEndpoints {
         return isIndexed || order.getRelations().isPlainRoom()
                 ? CompletableFuture.completedFuture(renderer.apply(firstReader))
                 : runSlices(request, firstReader, reader -> order.indexSlice() ? renderer.apply(reader) : null);
+    }
+
+    public CompletableFuture<Response> findEventByTimestamp(Request request) {
+        RoomReader firstReader = services.openReader(request);
+        String timestamp = request.getQueryParameter("ts");
+        String direction = request.getQueryParameter("dir");
+        if (!timestamp.matches("[0-9]{1,18}") || !direction.matches("[fb]")) {
+            throw MatrixException.createInvalidParameterError(
+                    "ts must be milliseconds since 1970, and dir must be f or b");
+        }
+        return runSlices(
+                request,
+                firstReader,
+                reader -> reader.view().getOrder().indexSlice()
+                        ? describeNearestEvent(reader, Long.parseLong(timestamp), direction.equals("b"))
+                        : null);
+    }
+
+    /** If the user may not read that part of the history, the nearest later event is their join. */
+    private static Response describeNearestEvent(RoomReader reader, long timestamp, boolean backward) {
+        IntStream joinPositions = Stream.ofNullable(reader.access().findLatestJoin())
+                .filter(join -> !backward && join.getTimestamp() >= timestamp)
+                .mapToInt(StateEvent::getPosition);
+        StoredEvent event = IntStream.concat(
+                        reader.view().getOrder().streamNearestPositions(timestamp, backward), joinPositions)
+                .filter(position -> reader.access().canSee(position)
+                        && reader.view().showEvent(position, reader.view().createDependencies()) != null)
+                .mapToObj(reader.getRoom()::getEvent)
+                .findFirst()
+                .orElseThrow(() ->
+                        MatrixException.createNotFoundError("the user can see no event in that direction from ts"));
+        return Response.fromJson(
+                Map.of("event_id", event.getId().toString(), "origin_server_ts", event.getTimestamp()));
     }
 
     public CompletableFuture<Response> getContext(Request request) {

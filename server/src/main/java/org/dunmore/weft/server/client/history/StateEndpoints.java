@@ -3,10 +3,12 @@ package org.dunmore.weft.server.client.history;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.Json;
@@ -54,6 +56,14 @@ public final class StateEndpoints {
     public Response getStateEvent(Request request) {
         RoomReader reader = services.openReader(request);
         String stateKey = Objects.requireNonNullElse(request.findPathParameter("stateKey"), "");
+        boolean isWholeEvent = "event".equals(request.findQueryParameter("format"));
+        ObjectNode knock = request.getPathParameter("eventType").equals(EventTypes.MEMBER)
+                        && reader.access().isJoined()
+                ? services.userData().findPublishedKnock(reader.getRoom(), stateKey)
+                : null;
+        if (knock != null) {
+            return Response.fromJson(isWholeEvent ? knock : knock.get("content"));
+        }
         StateEvent event = reader.getReadableState().get(request.getPathParameter("eventType"), stateKey);
         if (event == null || !RoomReader.isServedState(event)) {
             throw MatrixException.createNotFoundError("the room's state has no event with this type and state key");
@@ -62,7 +72,7 @@ public final class StateEndpoints {
             reader.recordLevelsDelivery(StateGraph.EMPTY_FRONTIER);
         }
         RenderedEvent rendered = reader.readStateEvent(reader.getReadableState(), event);
-        if (!"event".equals(request.findQueryParameter("format"))) {
+        if (!isWholeEvent) {
             return Response.fromJson(readContent(rendered));
         }
         JsonOutput output = new JsonOutput(512);
@@ -92,19 +102,27 @@ public final class StateEndpoints {
         Predicate<Membership> isSelected = membership -> excluded == Membership.NONE
                 ? included == Membership.NONE || membership == included
                 : membership != excluded || membership == included;
-        List<StateEvent> members =
-                StateStream.selectEvents(
-                                reader.getReadableState(),
-                                event -> event.getType().equals(EventTypes.MEMBER))
-                        .stream()
-                        .flatMap(event -> Stream.ofNullable(findEarlierVersion(reader, event, isLater)))
-                        .filter(event -> isSelected.test(
-                                positionGetter.applyAsInt(event) == event.getPosition()
-                                        ? event.getMembership()
-                                        : Membership.LEAVE))
-                        .sorted(Comparator.comparingInt(StateEvent::getPosition))
-                        .toList();
+        List<ObjectNode> knocks =
+                reader.access().isJoined() ? services.userData().listPublishedKnocks(reader.getRoom()) : List.of();
+        Set<String> knockingIds = knocks.stream()
+                .map(knock -> knock.get("state_key").stringValue())
+                .collect(Collectors.toSet());
+        List<StateEvent> members = StateStream.selectEvents(
+                        reader.getReadableState(),
+                        event ->
+                                event.getType().equals(EventTypes.MEMBER) && !knockingIds.contains(event.getStateKey()))
+                .stream()
+                .flatMap(event -> Stream.ofNullable(findEarlierVersion(reader, event, isLater)))
+                .filter(event -> isSelected.test(
+                        positionGetter.applyAsInt(event) == event.getPosition()
+                                ? event.getMembership()
+                                : Membership.LEAVE))
+                .sorted(Comparator.comparingInt(StateEvent::getPosition))
+                .toList();
         JsonOutput output = new JsonOutput(4096).beginObject().beginArray("chunk");
+        if (isSelected.test(Membership.KNOCK)) {
+            knocks.forEach(knock -> output.writeRaw(Json.MAPPER.writeValueAsBytes(knock)));
+        }
         return StateStream.streamValues(
                 request,
                 output,

@@ -19,6 +19,7 @@ public final class KeysApi {
     private final DeviceSync sync;
     private final EncryptionPolicy policy;
     private final KeyCitations citations;
+    private final ServerMessages serverMessages;
 
     /** Adds the routes. The wakers make the waiting sync requests of a user, or of a room's members, check for updates. */
     public KeysApi(
@@ -38,7 +39,8 @@ public final class KeysApi {
         RemoteKeys remoteKeys = new RemoteKeys(context, remoteQueries);
         KeyQueries queries = new KeyQueries(context, localKeys, remoteKeys, oneTimeKeys, crossSigning, changes);
         DeviceInboxes inboxes = new DeviceInboxes(context, userWaker);
-        ToDeviceMessages messages = new ToDeviceMessages(context, routes, devices, inboxes);
+        serverMessages = new ServerMessages(context);
+        ToDeviceMessages messages = new ToDeviceMessages(context, routes, devices, inboxes, serverMessages);
         citations = new KeyCitations(context, roomWaker);
         sync = new DeviceSync(context.time(), localKeys, oneTimeKeys, inboxes, changes, citations, runId);
         policy = new EncryptionPolicy(context, remoteKeys);
@@ -76,6 +78,10 @@ public final class KeysApi {
 
     public SyncExtension getSyncExtension() {
         return sync;
+    }
+
+    public ServerMessages getServerMessages() {
+        return serverMessages;
     }
 
     public KeyCitations getCitations() {

@@ -57,12 +57,19 @@ final class ToDeviceMessages {
     private final Devices devices;
     private final DeviceInboxes inboxes;
     private final DeferredWildcards wildcards;
+    private final ServerMessages serverMessages;
     private final JsonTable transactions;
     private final Map<String, Long> unknownDeviceBytes = new HashMap<>();
 
     private record DeviceMessage(DeviceAddress recipient, ObjectNode content) {}
 
-    ToDeviceMessages(ServerContext context, SessionRouter routes, Devices devices, DeviceInboxes inboxes) {
+    ToDeviceMessages(
+            ServerContext context,
+            SessionRouter routes,
+            Devices devices,
+            DeviceInboxes inboxes,
+            ServerMessages serverMessages) {
+        this.serverMessages = serverMessages;
         this.context = context;
         this.routes = routes;
         this.devices = devices;
@@ -75,6 +82,9 @@ final class ToDeviceMessages {
     Response sendMessages(Request request, Session session) {
         String type =
                 JsonFields.requireMaxBytes("eventType", request.getPathParameter("eventType"), Identifiers.MAX_BYTES);
+        if (serverMessages.hasHandler(type)) {
+            throw MatrixException.createForbiddenError("only servers send messages of the type " + type);
+        }
         DeviceAddress sender = DeviceAddress.fromSession(session);
         String transactionHash = hashTransaction(type, request.getPathParameter("txnId"));
         ObjectNode row = Objects.requireNonNullElseGet(transactions.find(sender.toKey()), JsonFields::createObject);
@@ -115,7 +125,9 @@ final class ToDeviceMessages {
             if (content == null || !Identifiers.isUserOfServer(recipient.userId(), context.serverName())) {
                 throw new MalformedDataException("a message has no JSON object or no local recipient");
             }
-            deliverMessage(origin, senderId, type, new DeviceMessage(recipient, content));
+            if (!serverMessages.deliverMessage(senderId, type, content)) {
+                deliverMessage(origin, senderId, type, new DeviceMessage(recipient, content));
+            }
         }
     }
 

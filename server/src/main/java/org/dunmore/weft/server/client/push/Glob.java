@@ -6,11 +6,11 @@ import java.util.Locale;
 import org.dunmore.weft.server.http.MatrixException;
 
 /** A pattern of a push rule, in which {@code *} matches any text and {@code ?} one character. It ignores case. */
-record Glob(String pattern) {
+public record Glob(String pattern) {
     /** With its final state, the automaton of a pattern fits into a {@code long}. */
     private static final int MAX_WILDCARD_PATTERN_LENGTH = Long.SIZE - 1;
 
-    Glob {
+    public Glob {
         pattern = pattern.toLowerCase(Locale.ROOT).replaceAll("\\*+", "*");
         if (hasWildcard(pattern) && pattern.codePointCount(0, pattern.length()) > MAX_WILDCARD_PATTERN_LENGTH) {
             throw MatrixException.createInvalidParameterError(
@@ -19,7 +19,7 @@ record Glob(String pattern) {
     }
 
     /** Matches all of {@code value} or, with {@code matchesWords}, any part that starts and ends at a word boundary. */
-    boolean matchesText(String value, boolean matchesWords) {
+    public boolean matchesText(String value, boolean matchesWords) {
         String text = value.toLowerCase(Locale.ROOT);
         if (hasWildcard(pattern)) {
             return runAutomaton(text, matchesWords);
@@ -76,7 +76,7 @@ record Glob(String pattern) {
         return character == '*' || character == '?';
     }
 
-    static boolean hasWildcard(String text) {
+    public static boolean hasWildcard(String text) {
         return text.contains("*") || text.contains("?");
     }
 }

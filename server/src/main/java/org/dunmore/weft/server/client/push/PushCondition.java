@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.push;
 
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -119,6 +120,14 @@ sealed interface PushCondition {
         @Override
         public boolean matchesEvent(PushEvent event, @Nullable String userId) {
             throw new IllegalStateException("the rule for " + glob + " was not selected for a room");
+        }
+    }
+
+    /** Clients cannot write this condition. It applies {@code m.ignored_user_list}. */
+    record FromSenders(Set<String> senderIds) implements PushCondition {
+        @Override
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            return senderIds.contains(event.getSender());
         }
     }
 

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.Json;
@@ -46,6 +47,7 @@ public final class PushRules {
     public static final PushRules UNCHANGED = new PushRules(JsonFields.createObject(), 0);
 
     private final List<PushRule> rules;
+    private final Set<String> ignoredIds;
     private final long streamPosition;
     private final Map<RoomId, RoomRules> rulesByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
@@ -58,13 +60,26 @@ public final class PushRules {
 
     /** Throws {@code MatrixException} if {@code changes} has a malformed rule. */
     public PushRules(ObjectNode changes, long streamPosition) {
+        this(changes, Set.of(), streamPosition);
+    }
+
+    public PushRules(ObjectNode changes, Set<String> ignoredIds, long streamPosition) {
         rules = parseRules(changes, RuleKind.values());
+        if (!ignoredIds.isEmpty()) {
+            rules.addFirst(new PushRule(List.of(new PushCondition.FromSenders(ignoredIds)), PushActions.NONE));
+        }
+        this.ignoredIds = ignoredIds;
         this.streamPosition = streamPosition;
     }
 
     /** Returns the position of the last change in the stream of account data, or 0. */
     public long getStreamPosition() {
         return streamPosition;
+    }
+
+    /** Returns the users of {@code m.ignored_user_list}, whose events notify of nothing. */
+    public Set<String> getIgnoredIds() {
+        return ignoredIds;
     }
 
     /** Returns the number of conditions other than those on the room, and those of the predefined rules for names. */

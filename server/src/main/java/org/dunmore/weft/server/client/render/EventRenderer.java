@@ -91,9 +91,14 @@ public final class EventRenderer {
         }
         StoredEvent redaction = shown.redaction();
         if (redaction != null && redaction.getPosition() == event.getPosition()) {
+            output.writeString(
+                    "redacted_by",
+                    computeSyntheticId(createRetractionSeed(event, event)).toString());
             output.writeName("redacted_because")
                     .writeRaw(renderRetraction(event, event).json());
         } else if (redaction != null) {
+            // nheko recognizes a redacted event only by this property.
+            output.writeString("redacted_by", redaction.getId().toString());
             ShownEvent cause = view.showContent(redaction.getPosition(), dependencies);
             beginEvent(
                     redaction.getId(),
@@ -112,7 +117,11 @@ public final class EventRenderer {
         byte[] content =
                 Json.MAPPER.writeValueAsBytes(Map.of("redacts", target.getId().toString()));
         EventBody body = new EventBody(cause.getSender(), EventTypes.REDACTION, null, content);
-        return renderSynthetic(target.getId().toString() + cause.getId(), cause.getTimestamp(), body);
+        return renderSynthetic(createRetractionSeed(target, cause), cause.getTimestamp(), body);
+    }
+
+    private static String createRetractionSeed(StoredEvent target, StoredEvent cause) {
+        return target.getId().toString() + cause.getId();
     }
 
     /** Renders the state event that tells a client that state resolution removed the key of {@code removed}. */

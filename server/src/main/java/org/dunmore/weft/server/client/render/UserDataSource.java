@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The data of local users that the reading endpoints need from the rest of the client API. */
 public interface UserDataSource {
@@ -51,6 +53,21 @@ public interface UserDataSource {
     List<ReadMarker> getArchivedMarkers(String userId, Room room, IntStream threadRoots);
 
     PushRules getPushRules(String userId);
+
+    /** Returns the user's pending knocks on rooms that this server is not in. The last stripped event of each is the knock. */
+    default List<RoomGateway.RemoteInvite> listOwnKnocks(String userId) {
+        return List.of();
+    }
+
+    /** Returns, as member events, the pending knocks that members have published for users of other servers. */
+    default List<ObjectNode> listPublishedKnocks(Room room) {
+        return List.of();
+    }
+
+    /** Like {@link #listPublishedKnocks}, for one user. */
+    default @Nullable ObjectNode findPublishedKnock(Room room, String userId) {
+        return null;
+    }
 
     boolean isForgotten(String userId, Room room);
 

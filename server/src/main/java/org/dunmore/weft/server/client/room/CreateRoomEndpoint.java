@@ -48,6 +48,9 @@ public final class CreateRoomEndpoint {
         routes.addAsyncWriteRoute("POST", "/createRoom", (request, session) -> {
             routes.requireOwnPassword(session);
             JsonFields body = JsonFields.parseBody(request);
+            if (RoomPlan.selectsDefaultVersion(body.findString("room_version"))) {
+                body.object().remove("room_version");
+            }
             return memberships
                     .inviteeServers
                     .probeServers(RoomPlan.parseInvitees(body))
@@ -142,8 +145,9 @@ public final class CreateRoomEndpoint {
                     requireNonNull(event.stateKey()), Contents.parseContent(event), federated, version);
         } else if (event.type().equals(Aliases.CANONICAL_ALIAS_TYPE)) {
             aliases.validateInitialAliases(new JsonFields(Contents.parseContent(event)), alias);
-        } else if (event.type().equals(EventTypes.JOIN_RULES)) {
-            SendEndpoints.requireImplementedJoinRule(Contents.parseContent(event));
+        } else if (event.type().equals(ServerAcls.EVENT_TYPE)) {
+            throw MatrixException.createForbiddenError(
+                    "initial_state cannot have " + ServerAcls.EVENT_TYPE + "; send it once the room exists");
         }
     }
 }

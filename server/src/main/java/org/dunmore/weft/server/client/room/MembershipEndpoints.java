@@ -22,7 +22,7 @@ import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Join, leave, forget, invite, kick, ban and unban. */
+/** Join, knock, leave, forget, invite, kick, ban and unban. */
 public final class MembershipEndpoints {
     private static final int MAX_CANDIDATE_SERVERS = 16;
 
@@ -30,8 +30,11 @@ public final class MembershipEndpoints {
     private final RoomAccess rooms;
     private final Memberships memberships;
     private final Aliases aliases;
+    private final Admissions admissions;
 
-    public MembershipEndpoints(SessionRouter routes, RoomAccess rooms, Memberships memberships, Aliases aliases) {
+    public MembershipEndpoints(
+            SessionRouter routes, RoomAccess rooms, Memberships memberships, Aliases aliases, Admissions admissions) {
+        this.admissions = admissions;
         this.routes = routes;
         this.rooms = rooms;
         this.memberships = memberships;
@@ -53,12 +56,14 @@ public final class MembershipEndpoints {
                 "POST",
                 "/rooms/{roomId}/join",
                 (request, session) -> joinRoom(request, session, RoomAccess.parseRoomId(request), List.of()));
-        routes.addAsyncWriteRoute(
-                "POST",
-                "/rooms/{roomId}/leave",
-                (request, session) -> memberships
-                        .leaveRoom(RoomAccess.parseRoomId(request), session.userId(), parseReason(request))
-                        .thenApply(_ -> Response.EMPTY_OBJECT));
+        routes.addAsyncWriteRoute("POST", "/knock/{roomId}", this::sendKnock);
+        routes.addAsyncWriteRoute("POST", "/rooms/{roomId}/leave", (request, session) -> {
+            RoomId roomId = RoomAccess.parseRoomId(request);
+            String reason = parseReason(request);
+            return admissions.withdrawKnock(roomId, session.userId())
+                    ? CompletableFuture.completedFuture(Response.EMPTY_OBJECT)
+                    : memberships.leaveRoom(roomId, session.userId(), reason).thenApply(_ -> Response.EMPTY_OBJECT);
+        });
         routes.addWriteRoute("POST", "/rooms/{roomId}/forget", (request, session) -> {
             memberships.forgetRoom(RoomAccess.parseRoomId(request), session.userId());
             return Response.EMPTY_OBJECT;
@@ -108,7 +113,11 @@ public final class MembershipEndpoints {
                     .thenCompose(_ -> rooms.prepareRoom(roomId))
                     .thenApply(_ -> {
                         Room room = rooms.getJoinedRoom(roomId, session.userId());
-                        targetCheck.accept(target, memberships.getShownMembership(room, target));
+                        targetCheck.accept(
+                                target,
+                                admissions.getPublishedKnocks().findMemberEvent(room, target) != null
+                                        ? Membership.KNOCK
+                                        : memberships.getShownMembership(room, target));
                         memberships.changeMembership(room, session.userId(), target, newMembership, reason);
                         return Response.EMPTY_OBJECT;
                     });
@@ -119,8 +128,9 @@ public final class MembershipEndpoints {
     public CompletableFuture<Void> joinForOperator(String userId, String target, boolean allowsRejoin) {
         CompletableFuture<Room> history = target.startsWith("#")
                 ? resolveAlias(target, userId)
-                        .thenCompose(resolved -> memberships.prepareJoin(resolved.roomId(), userId, resolved.servers()))
-                : memberships.prepareJoin(parseRoomId(target), userId, List.of());
+                        .thenCompose(resolved ->
+                                admissions.restrictedJoins.prepareJoin(resolved.roomId(), userId, resolved.servers()))
+                : admissions.restrictedJoins.prepareJoin(parseRoomId(target), userId, List.of());
         return history.thenAccept(room -> {
             memberships.encryptionPolicy.checkJoin(room, userId);
             memberships.joinForOperator(room, userId, allowsRejoin);
@@ -156,24 +166,41 @@ public final class MembershipEndpoints {
                 : joinRoom(request, session, RoomAccess.parseRoomId(request), List.of());
     }
 
-    private CompletableFuture<Response> joinRoom(
-            Request request, Session session, RoomId roomId, List<String> aliasServers) {
-        List<String> candidateServers = Stream.of(
-                        request.getQueryParameters("via"), request.getQueryParameters("server_name"), aliasServers)
+    private CompletableFuture<Response> sendKnock(Request request, Session session) {
+        routes.requireOwnPassword(session);
+        String target = request.getPathParameter("roomId");
+        String reason = parseReason(request);
+        CompletableFuture<Aliases.ResolvedAlias> resolution = target.startsWith("#")
+                ? resolveAlias(target, session.userId())
+                : CompletableFuture.completedFuture(new Aliases.ResolvedAlias(parseRoomId(target), List.of()));
+        return resolution.thenCompose(resolved -> admissions
+                .sendKnock(resolved.roomId(), session.userId(), reason, listServers(request, resolved.servers()))
+                .thenApply(_ ->
+                        Response.fromJson(Map.of("room_id", resolved.roomId().toString()))));
+    }
+
+    static List<String> listServers(Request request, List<String> aliasServers) {
+        return Stream.of(request.getQueryParameters("via"), request.getQueryParameters("server_name"), aliasServers)
                 .flatMap(List::stream)
                 .filter(Identifiers::isServerName)
                 .distinct()
                 .limit(MAX_CANDIDATE_SERVERS)
                 .toList();
+    }
+
+    private CompletableFuture<Response> joinRoom(
+            Request request, Session session, RoomId roomId, List<String> aliasServers) {
         // Validates the body, which is parsed again after the wait so that it can be evicted.
         var _ = parseReason(request);
         request.permitBodyEviction();
-        CompletableFuture<Void> outcome = memberships
-                .prepareJoin(roomId, session.userId(), candidateServers)
+        CompletableFuture<Void> outcome = admissions
+                .restrictedJoins
+                .prepareJoin(roomId, session.userId(), listServers(request, aliasServers))
                 .thenAccept(room -> {
                     routes.requireValidToken(session.tokenHash());
                     memberships.encryptionPolicy.checkJoin(room, session.userId());
                     memberships.joinRoom(room, session.userId(), parseJoinProperties(request));
+                    admissions.getOutgoingKnocks().removeKnock(session.userId(), roomId);
                 });
         memberships.pendingJoins.addJoin(session.userId(), request.getPathParameter("roomId"), roomId, outcome);
         return outcome.thenApply(

@@ -2,12 +2,15 @@ package org.dunmore.weft.server.client.room;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -18,6 +21,7 @@ import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
@@ -182,10 +186,6 @@ public final class RoomAccess {
         if (type.isEmpty()) {
             throw MatrixException.createInvalidParameterError("the event type must not be empty");
         }
-        if (type.equals("m.room.server_acl") && stateKey != null) {
-            throw MatrixException.createForbiddenError(
-                    "servers do not enforce m.room.server_acl; seal the server instead");
-        }
         byte[] encodedContent = JsonFields.serializeValue(content);
         JsonFields.requireSize("the event's content", encodedContent, EventBody.MAX_CONTENT_BYTES);
         JsonFields.requireSize("the event type", type.getBytes(UTF_8), Identifiers.MAX_BYTES);
@@ -205,6 +205,19 @@ public final class RoomAccess {
 
     public static boolean isJoined(Room room, String userId) {
         return room.getCurrentState().getMembership(userId) == Membership.JOIN && !room.isMemberHidden(userId);
+    }
+
+    /** Returns the joined users with at least {@code level}, the highest first. */
+    public static Stream<String> streamMembers(Room room, long level) {
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
+        Stream<String> candidates = levels.getDefaultUserLevel() < level
+                ? levels.listUsersAbove(level - 1).stream()
+                : room.getCurrentState().selectEvents(StateCategory.JOIN).stream()
+                        .map(StateEvent::getStateKey);
+        return candidates
+                .filter(userId -> levels.getUserLevel(userId) >= level && isJoined(room, userId))
+                .sorted(Comparator.comparingLong((String userId) -> levels.getUserLevel(userId))
+                        .reversed());
     }
 
     private Room getRoom(RoomId roomId) {

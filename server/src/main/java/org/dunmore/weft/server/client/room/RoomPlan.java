@@ -124,6 +124,14 @@ final class RoomPlan {
         addEvent(EventTypes.CREATE, "", content.object());
     }
 
+    /**
+     * Returns whether {@code identifier} is a Matrix version that clients request for a feature, such as 9 for restricted
+     * rooms. Every version of this server has those features.
+     */
+    static boolean selectsDefaultVersion(@Nullable String identifier) {
+        return identifier != null && identifier.matches("[6-9]|1[01]");
+    }
+
     static RoomVersion parseVersion(String parameterName, String identifier) {
         RoomVersion version = RoomVersion.findVersion(identifier);
         if (version == null) {

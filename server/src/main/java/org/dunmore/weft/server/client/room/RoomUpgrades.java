@@ -174,7 +174,10 @@ public final class RoomUpgrades {
         routes.addAsyncWriteRoute("POST", "/rooms/{roomId}/upgrade", (request, session) -> {
             routes.requireOwnPassword(session);
             JsonFields body = JsonFields.parseBody(request);
-            RoomVersion version = RoomPlan.parseVersion("new_version", body.getString("new_version"));
+            String identifier = body.getString("new_version");
+            RoomVersion version = RoomPlan.selectsDefaultVersion(identifier)
+                    ? services.context().config().client().defaultRoomVersion()
+                    : RoomPlan.parseVersion("new_version", identifier);
             List<String> creators = body.getStrings(ADDITIONAL_CREATORS);
             creators.forEach(userId -> JsonFields.requireUserId("each element of additional_creators", userId));
             Room room = services.rooms().getJoinedRoom(RoomAccess.parseRoomId(request), session.userId());

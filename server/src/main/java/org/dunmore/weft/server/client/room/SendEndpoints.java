@@ -56,6 +56,7 @@ public final class SendEndpoints {
     private final LevelEdits levelEdits;
     private final KeyCitations keyCitations;
     private final RoomUpgrades upgrades;
+    private final ServerAcls acls;
     private final Function<Room, RoomView> views;
 
     public SendEndpoints(
@@ -67,6 +68,7 @@ public final class SendEndpoints {
             LevelEdits levelEdits,
             KeyCitations keyCitations,
             RoomUpgrades upgrades,
+            ServerAcls acls,
             Function<Room, RoomView> views) {
         this.routes = routes;
         this.rooms = rooms;
@@ -76,6 +78,7 @@ public final class SendEndpoints {
         this.levelEdits = levelEdits;
         this.keyCitations = keyCitations;
         this.upgrades = upgrades;
+        this.acls = acls;
         this.views = views;
     }
 
@@ -211,8 +214,8 @@ public final class SendEndpoints {
                         }
                     } else if (type.equals(Aliases.CANONICAL_ALIAS_TYPE)) {
                         aliases.validateCanonicalAlias(room, content);
-                    } else if (type.equals(EventTypes.JOIN_RULES)) {
-                        requireImplementedJoinRule(content.object());
+                    } else if (type.equals(ServerAcls.EVENT_TYPE) && stateKey.isEmpty()) {
+                        return createResponse(acls.writeAcl(rooms.getJoinedRoom(roomId, sender), sender, content));
                     } else if (UpgradeLinks.TOMBSTONE_TYPES.contains(type)) {
                         upgrades.prepareTombstone(room, sender, content.object());
                     } else if (type.equals(UpgradeRecords.EXCLUSION_TYPE)
@@ -252,15 +255,6 @@ public final class SendEndpoints {
                         && Contents.parseContent(event.getBody()).equals(content)
                 ? event
                 : null;
-    }
-
-    /** The authorization rules treat these two like {@code invite} and {@code knock}, so the members of a space could not join. */
-    static void requireImplementedJoinRule(ObjectNode content) {
-        String joinRule = content.path("join_rule").stringValue("");
-        if (joinRule.equals("restricted") || joinRule.equals("knock_restricted")) {
-            throw MatrixException.createForbiddenError("servers do not admit the members of a space by the join rule "
-                    + joinRule + "; use the join rule invite, and invite them");
-        }
     }
 
     /**

@@ -49,7 +49,7 @@ public final class ServerNotices {
         senderId = SENDER_PREFIX + context.serverName();
     }
 
-    CompletableFuture<Void> sendNotice(String userId, ObjectNode content) {
+    public CompletableFuture<Void> sendNotice(String userId, ObjectNode content) {
         if (!isRecipient.test(userId)) {
             return CompletableFuture.completedFuture(null);
         }

@@ -13,7 +13,6 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -24,6 +23,7 @@ import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -40,6 +40,8 @@ public final class SpaceRooms {
 
     private static final String QUERY_TYPE = "space_rooms";
     private static final String CHILD_TYPE = "m.space.child";
+    private static final String ALLOWED_IDS = "allowed_room_ids";
+    private static final int MAX_RESTRICTED_ROOMS = 1024;
     private static final int MAX_CHILDREN = 256;
     private static final int MAX_CHILD_EVENTS = 2048;
     private static final int MAX_CHILD_BYTES = 512;
@@ -56,7 +58,7 @@ public final class SpaceRooms {
             .thenComparing(child -> child.get("state_key").stringValue());
 
     /** By event type, a property of the content and its name in a description. */
-    private static final Map<String, Map.Entry<String, String>> INVITE_PROPERTIES = Map.of(
+    static final Map<String, Map.Entry<String, String>> DESCRIPTION_PROPERTIES = Map.of(
             EventTypes.CREATE,
             Map.entry("type", "room_type"),
             EventTypes.JOIN_RULES,
@@ -73,6 +75,7 @@ public final class SpaceRooms {
     private final ServerContext context;
     private final RemoteQueries queries;
     private final RoomDirectory directory;
+    private final Map<RoomId, String> serversByRestrictedRoom = new LruMap<>(MAX_RESTRICTED_ROOMS);
     private final Function<Room, RoomView> views;
 
     /** Holds failures as empty answers, so that the pages of one hierarchy ask each server once. */
@@ -100,11 +103,16 @@ public final class SpaceRooms {
     /** Returns the room if this server has a joined member, and so its current state. */
     @Nullable
     Room findFollowedRoom(RoomId roomId) {
-        Room room = context.rooms().findRoom(roomId);
-        return room != null && room.getServers().isJoined(context.serverName()) ? room : null;
+        return AllowedRooms.findFollowedRoom(context, roomId);
     }
 
-    /** Returns null unless the user is joined or invited, or the room is open and the user is not banned. */
+    /** Returns the server that has last described the room as restricted, or null. */
+    @Nullable
+    String findRestrictedRoomServer(RoomId roomId) {
+        return serversByRestrictedRoom.get(roomId);
+    }
+
+    /** Returns null unless the user is joined or invited, or is not banned and may join, read or knock. */
     @Nullable
     ObjectNode describeForUser(Room room, String userId) {
         Membership membership = room.isMemberHidden(userId)
@@ -113,7 +121,8 @@ public final class SpaceRooms {
         return membership == Membership.JOIN
                         || (membership == Membership.INVITE
                                 && !context.gateway().isInviteWithdrawn(userId, room.getId()))
-                        || (membership != Membership.BAN && isOpen(room))
+                        || (membership != Membership.BAN
+                                && (isOpen(room) || isAllowed(AllowedRooms.listRoomIds(room), userId)))
                 ? describeRoom(room)
                 : null;
     }
@@ -127,7 +136,7 @@ public final class SpaceRooms {
                             .put("room_id", invite.roomId().toString())
                             .put("join_rule", "invite");
                     for (EventBody body : invite.strippedState()) {
-                        Map.Entry<String, String> names = INVITE_PROPERTIES.get(body.type());
+                        Map.Entry<String, String> names = DESCRIPTION_PROPERTIES.get(body.type());
                         JsonNode value = names == null
                                 ? null
                                 : Contents.parseContent(body).get(names.getKey());
@@ -143,10 +152,33 @@ public final class SpaceRooms {
         return Identifiers.isServerName(serverName) && !serverName.equals(context.serverName());
     }
 
-    /** Completes with the open rooms that the server knows, or with none if it does not answer. */
-    CompletableFuture<List<ObjectNode>> fetchRooms(Query query, String requesterId) {
+    /** Completes with the rooms that the server knows and the user may preview, or with none if it does not answer. */
+    CompletableFuture<List<ObjectNode>> fetchRooms(Query query, String userId) {
+        return queryServer(query, userId)
+                .thenApply(rooms -> rooms.stream()
+                        .filter(room -> admitDescription(new JsonFields(room), query.serverName, userId))
+                        .toList());
+    }
+
+    /** The answer is the same for all users of this server, so it has the restricted rooms of any of them. */
+    private boolean admitDescription(JsonFields room, String serverName, String userId) {
+        String joinRule = room.getString("join_rule");
+        if (joinRule.endsWith("restricted")) {
+            serversByRestrictedRoom.put(RoomId.parse(room.getString("room_id")), serverName);
+        }
+        return !joinRule.equals("restricted")
+                || room.getBoolean("world_readable", false)
+                || isAllowed(
+                        room.getStrings(ALLOWED_IDS).stream().map(RoomId::parse).toList(), userId);
+    }
+
+    private boolean isAllowed(List<RoomId> allowedIds, String userId) {
+        return AllowedRooms.findRoom(context, allowedIds, space -> RoomAccess.isJoined(space, userId)) != null;
+    }
+
+    private CompletableFuture<List<ObjectNode>> queryServer(Query query, String requesterId) {
         return answers.get(query, (_, _) -> {
-            ObjectNode arguments = JsonFields.createObject();
+            ObjectNode arguments = JsonFields.createObject().put("restricted", true);
             query.roomIds.stream().map(RoomId::toString).forEach(arguments.putArray("room_ids")::add);
             return queries.sendQuery(
                             requesterId,
@@ -169,8 +201,11 @@ public final class SpaceRooms {
                 .distinct()
                 .limit(MAX_QUERY_ROOMS)
                 .toList()) {
-            Room room = isRoomId(text) ? findFollowedRoom(RoomId.parse(text)) : null;
-            if (room != null && isOpen(room) && room.getServers().isFederated()) {
+            RoomId roomId = AllowedRooms.findRoomId(text);
+            Room room = roomId == null ? null : findFollowedRoom(roomId);
+            if (room != null
+                    && (isOpen(room) || admitsOrigin(room, query))
+                    && room.getServers().isFederated()) {
                 ObjectNode description = describeRoom(room);
                 byteCount += JsonFields.serializeValue(description).length;
                 if (byteCount > MAX_ANSWER_BYTES) {
@@ -182,12 +217,26 @@ public final class SpaceRooms {
         return answer;
     }
 
+    /** Release 0.5.0 does not set {@code restricted}, and would show the room to all its users. */
+    private boolean admitsOrigin(Room room, JsonFields query) {
+        String origin = query.getString("origin");
+        return query.getBoolean("restricted", false)
+                && AllowedRooms.findRoom(
+                                context,
+                                AllowedRooms.listRoomIds(room),
+                                space -> space.getServers().isJoined(origin))
+                        != null;
+    }
+
     private static boolean isOpen(Room room) {
-        return RoomDirectory.isOpen(room.getCurrentState().getJoinRule(), RoomAccess.isWorldReadable(room));
+        return PublishedKnocks.permitsKnocks(room)
+                || RoomDirectory.isOpen(room.getCurrentState().getJoinRule(), RoomAccess.isWorldReadable(room));
     }
 
     private ObjectNode describeRoom(Room room) {
         ObjectNode description = directory.describeRoom(room);
+        AllowedRooms.listRoomIds(room)
+                .forEach(roomId -> description.withArrayProperty(ALLOWED_IDS).add(roomId.toString()));
         ArrayNode children = description.putArray(CHILDREN);
         if ("m.space".equals(description.path("room_type").stringValue(""))) {
             RoomView view = views.apply(room);
@@ -212,8 +261,13 @@ public final class SpaceRooms {
     /** Keeps the children that name a room and a server, in the order of the specification. */
     private static ObjectNode parseRoom(JsonFields room) {
         ObjectNode description = RoomDirectory.parseEntry(room);
+        room.getStrings(ALLOWED_IDS).stream()
+                .limit(AllowedRooms.MAX_COUNT)
+                .forEach(text -> description
+                        .withArrayProperty(ALLOWED_IDS)
+                        .add(RoomId.parse(text).toString()));
         room.getObjects(CHILDREN).stream()
-                .filter(child -> isRoomId(child.getString("state_key"))
+                .filter(child -> AllowedRooms.findRoomId(child.getString("state_key")) != null
                         && child.object().path("content").path("via").path(0).isString())
                 .map(child -> JsonFields.createObject()
                         .put("type", CHILD_TYPE)
@@ -244,13 +298,5 @@ public final class SpaceRooms {
     private static String getOrder(ObjectNode child) {
         JsonNode order = child.get("content").path("order");
         return order.isString() && ORDER_SYNTAX.matcher(order.stringValue()).matches() ? order.stringValue() : NO_ORDER;
-    }
-
-    private static boolean isRoomId(String text) {
-        try {
-            return RoomId.parse(text).toString().equals(text);
-        } catch (MalformedDataException _) {
-            return false;
-        }
     }
 }

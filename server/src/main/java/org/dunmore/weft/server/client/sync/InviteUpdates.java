@@ -49,6 +49,7 @@ final class InviteUpdates {
     private static final int SENDER_RESERVED_INVITES = 8;
 
     private final Map<RoomId, Integer> knownInvites;
+    private final Set<String> ignoredIds;
     private final Map<RoomId, Invite> invites = new LinkedHashMap<>();
     private final Map<RoomId, Integer> pendingInvites = new LinkedHashMap<>();
     private final Map<RoomId, Invite> newInvites = new LinkedHashMap<>();
@@ -57,30 +58,39 @@ final class InviteUpdates {
     private record Invite(
             Membership membership, EventId eventId, String senderId, Supplier<List<byte[]>> strippedState) {}
 
-    InviteUpdates(Map<RoomId, Integer> knownInvites) {
+    /** The invites of {@code ignoredIds} count as absent. */
+    InviteUpdates(Map<RoomId, Integer> knownInvites, Set<String> ignoredIds) {
+        this.ignoredIds = ignoredIds;
         this.knownInvites = knownInvites;
     }
 
     /** Adds the viewer's invite or knock in a room that this server holds. */
     void addLocalInvite(RoomReader reader) {
         StateEvent member = requireNonNull(reader.access().getMemberEvent());
-        invites.put(
+        putInvite(
                 reader.getRoom().getId(),
                 new Invite(
                         member.getMembership(), member.getId(), member.getSender(), () -> stripState(reader, member)));
     }
 
-    void addRemoteInvite(RoomGateway.RemoteInvite invite) {
-        invites.put(
+    /** {@code membership} is that of the last stripped event: an invite or a knock. */
+    void addRemoteInvite(RoomGateway.RemoteInvite invite, Membership membership) {
+        putInvite(
                 invite.roomId(),
                 new Invite(
-                        Membership.INVITE,
+                        membership,
                         invite.eventId(),
                         invite.strippedState().getLast().sender(),
                         () -> invite.strippedState().stream()
                                 .filter(EventBody::isState)
                                 .map(body -> EventRenderer.renderStripped(body, false))
                                 .toList()));
+    }
+
+    private void putInvite(RoomId roomId, Invite invite) {
+        if (invite.membership == Membership.KNOCK || !ignoredIds.contains(invite.senderId)) {
+            invites.put(roomId, invite);
+        }
     }
 
     /** Selects the invites to send, and returns those that the client then knows of. */

@@ -88,8 +88,8 @@ final class RoomList {
             }
         });
         entries.addAll(remoteInvites.values());
-        entries.removeIf(
-                entry -> entry.membership == Membership.INVITE && userData.isInviteWithheld(user.userId, entry.roomId));
+        entries.removeIf(entry -> entry.membership == Membership.INVITE
+                && (userData.isInviteWithheld(user.userId, entry.roomId) || isIgnoredInvite(entry)));
         entries.sort((first, second) -> Long.compare(second.changeNumber, first.changeNumber));
         return entries;
     }
@@ -147,6 +147,14 @@ final class RoomList {
                 ? Json.MAPPER.missingNode()
                 : Contents.parseContent(view.showContent(event.getPosition(), view.createDependencies())
                         .getVisibleBody());
+    }
+
+    private boolean isIgnoredInvite(Entry entry) {
+        String senderId = entry.room == null
+                ? entry.strippedState.getLast().sender()
+                : requireNonNull(entry.room.getCurrentState().get(EventTypes.MEMBER, user.userId))
+                        .getSender();
+        return userData.getPushRules(user.userId).getIgnoredIds().contains(senderId);
     }
 
     private @Nullable Entry findEntry(Room room) {

@@ -113,7 +113,9 @@ final class SyncBatch {
         changeNumber = registry.getChangeLog().issueNumber();
         streamPosition = services.timeline().userData().getStreamPosition();
         unplannedRoomNumbers = scope.roomNumbers().iterator();
-        response = new SyncResponse(new InviteUpdates(since.invites()));
+        response = new SyncResponse(new InviteUpdates(
+                since.invites(),
+                services.timeline().userData().getPushRules(viewer.userId()).getIgnoredIds()));
         if (user.streamPosition > since.streamPosition()) {
             response.accountData = scope.options()
                     .accountData()
@@ -475,6 +477,11 @@ final class SyncBatch {
         registry.getDeletedMemberships().listUnreadRoomIds(viewer.userId(), since).stream()
                 .filter(roomId -> !since.invites().containsKey(roomId) && reportsInvitesOf(roomId))
                 .forEach(this::closeRoom);
+        for (RoomGateway.RemoteInvite knock : services.timeline().userData().listOwnKnocks(viewer.userId())) {
+            if (reportsInvitesOf(knock.roomId())) {
+                response.invites.addRemoteInvite(knock, Membership.KNOCK);
+            }
+        }
         for (Room room : user.invitedRooms) {
             if (showsInviteTo(room.getId())
                     && !room.isMemberHidden(viewer.userId())
@@ -484,7 +491,7 @@ final class SyncBatch {
         }
         for (RoomGateway.RemoteInvite invite : registry.getRemoteInvites(user)) {
             if (showsInviteTo(invite.roomId())) {
-                response.invites.addRemoteInvite(invite);
+                response.invites.addRemoteInvite(invite, Membership.INVITE);
             }
         }
         if (checkedRoomCount != SyncToken.ALL_ROOMS_KNOWN) {

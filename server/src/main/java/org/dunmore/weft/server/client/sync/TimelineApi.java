@@ -110,6 +110,8 @@ public final class TimelineApi {
                                 .map(CompletableFuture::completedFuture)
                                 .orElseGet(() -> history.getEvent(request)))
                 .addAsyncRoute("GET", ROOM_PATH + "/context/{eventId}", history::getContext)
+                .addAsyncRoute(
+                        "GET", "/_matrix/client/v1/rooms/{roomId}/timestamp_to_event", history::findEventByTimestamp)
                 .addRoute("GET", ROOM_PATH + "/state", state::getState)
                 .addRoute("GET", ROOM_PATH + "/state/{eventType}", state::getStateEvent)
                 .addRoute("GET", ROOM_PATH + "/state/{eventType}/{stateKey}", state::getStateEvent)

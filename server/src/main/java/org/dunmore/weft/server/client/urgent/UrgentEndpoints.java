@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -43,10 +44,16 @@ public final class UrgentEndpoints {
     private final SessionRouter routes;
     private final RoomAccess rooms;
     private final Function<Room, RoomView> views;
+    private final Function<String, Set<String>> ignoredIdsGetter;
     private final KnownHolders holders;
 
     public UrgentEndpoints(
-            ServerContext context, SessionRouter routes, RoomAccess rooms, Function<Room, RoomView> views) {
+            ServerContext context,
+            SessionRouter routes,
+            RoomAccess rooms,
+            Function<Room, RoomView> views,
+            Function<String, Set<String>> ignoredIdsGetter) {
+        this.ignoredIdsGetter = ignoredIdsGetter;
         this.context = context;
         this.routes = routes;
         this.rooms = rooms;
@@ -88,10 +95,11 @@ public final class UrgentEndpoints {
     }
 
     /** A message that precedes the user's join was not addressed to that user. */
-    private static boolean needsAcknowledgement(RoomView view, StoredEvent event, String userId) {
+    private boolean needsAcknowledgement(RoomView view, StoredEvent event, String userId) {
         Room room = view.getRoom();
         if (!RoomAccess.isJoined(room, userId)
                 || event.getSender().equals(userId)
+                || ignoredIdsGetter.apply(userId).contains(event.getSender())
                 || hasAcknowledged(view, RelationIndex.hashParent(event.getId()), userId)) {
             return false;
         }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
@@ -39,6 +41,10 @@ public final class AccountData {
     static final String TAG_TYPE = "m.tag";
     static final String DIRECT_TYPE = "m.direct";
     static final String GLOBAL_SCOPE = "";
+    private static final String IGNORE_LIST_TYPE = "m.ignored_user_list";
+    /** The types from which a user's {@link PushRules} are built. */
+    private static final List<String> PUSH_RULE_TYPES = List.of(PushRules.EVENT_TYPE, IGNORE_LIST_TYPE);
+
     private static final int MAX_ENTRIES_PER_USER = 4096;
     private static final int MAX_CONTENT_BYTES = 32 << 10;
     private static final int MAX_PUSH_RULE_BYTES = 96 << 10;
@@ -164,13 +170,20 @@ public final class AccountData {
     public PushRules getPushRules(String userId) {
         return pushRulesByUser.computeIfAbsent(userId, _ -> {
             ObjectNode changes = readPushRuleChanges(userId);
-            return changes.isEmpty()
-                    ? PushRules.UNCHANGED
-                    : new PushRules(
-                            changes,
-                            getPosition(Objects.requireNonNullElseGet(
-                                    positions.find(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE),
-                                    JsonFields::createObject)));
+            ObjectNode ignoreList = findContent(userId, GLOBAL_SCOPE, IGNORE_LIST_TYPE);
+            if (changes.isEmpty() && ignoreList == null) {
+                return PushRules.UNCHANGED;
+            }
+            Set<String> ignoredIds = new TreeSet<>(
+                    ignoreList == null
+                            ? Set.of()
+                            : ignoreList.path("ignored_users").propertyNames());
+            long streamPosition = PUSH_RULE_TYPES.stream()
+                    .mapToLong(type -> getPosition(Objects.requireNonNullElseGet(
+                            positions.find(userId, GLOBAL_SCOPE, type), JsonFields::createObject)))
+                    .max()
+                    .orElseThrow();
+            return new PushRules(changes, ignoredIds, streamPosition);
         });
     }
 
@@ -286,7 +299,7 @@ public final class AccountData {
 
     private void publishChange(String userId, String scope, String type, long position) {
         positions.put(JsonFields.createObject().put("position", position), userId, scope, type);
-        if (type.equals(PushRules.EVENT_TYPE)) {
+        if (PUSH_RULE_TYPES.contains(type)) {
             pushRulesByUser.remove(userId);
         }
         changeListener.accept(userId, scope.equals(GLOBAL_SCOPE) ? null : RoomId.parse(scope));

@@ -1,0 +1,167 @@
+package org.dunmore.weft.server.client.abuse;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.ReplicatedTable;
+import org.dunmore.weft.server.client.common.SlicedLoop;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The stored reports, by room, reporter's server and ID. The operator and the moderators each close a report for themselves. */
+public final class ReportQueue {
+    static final int MAX_OPEN_PER_USER = 20;
+    private static final int MAX_OPEN_PER_SERVER = 100;
+    private static final long EXPIRY_MILLIS = Duration.ofDays(180).toMillis();
+    private static final long SWEEP_INTERVAL_HOURS = 12;
+
+    /** What has happened to a report on this server. A flag is never cleared, so copies merge by union. */
+    enum Flag {
+        OPERATOR_ONLY("operator_only"),
+        NOTIFIED("notified"),
+        CLOSED_BY_MODERATOR("closed_by_moderator"),
+        CLOSED_BY_OPERATOR("closed_by_operator");
+
+        private final String property;
+
+        Flag(String property) {
+            this.property = property;
+        }
+    }
+
+    private static final List<Flag> NOTICE_FLAGS = List.of(Flag.OPERATOR_ONLY, Flag.NOTIFIED, Flag.CLOSED_BY_MODERATOR);
+
+    private final ServerContext context;
+    private final ReplicatedTable table;
+
+    ReportQueue(ServerContext context) {
+        this.context = context;
+        table = new ReplicatedTable(context, Table.ABUSE_REPORTS);
+        table.setResolver((preferred, other, _) -> other.setAll(preferred));
+        var _ = context.eventLoop()
+                .scheduleWithFixedDelay(
+                        this::deleteExpired, SWEEP_INTERVAL_HOURS, SWEEP_INTERVAL_HOURS, TimeUnit.HOURS);
+    }
+
+    /** Returns the open reports of this server's users, the newest first. Throws a 503 while some may be lost. */
+    public List<AbuseReport> listForOperator() {
+        table.requireAllRows();
+        return listReports(
+                List.of(Flag.CLOSED_BY_OPERATOR),
+                report -> Identifiers.isUserOfServer(report.reporterId(), context.serverName()));
+    }
+
+    /** Returns false if {@link #listForOperator} has no report with {@code id}. */
+    public boolean closeForOperator(long id) {
+        List<AbuseReport> reports = listForOperator().stream()
+                .filter(report -> report.computeId() == id)
+                .toList();
+        reports.forEach(report -> setFlag(report, Flag.CLOSED_BY_OPERATOR));
+        return !reports.isEmpty();
+    }
+
+    /** Returns the reports of the room that no moderator of this server has closed, the newest first. */
+    List<AbuseReport> listForModerators(String roomId) {
+        table.requireCurrentLists();
+        return listReports(List.of(Flag.OPERATOR_ONLY, Flag.CLOSED_BY_MODERATOR), _ -> true, roomId);
+    }
+
+    /** Passes {@code listener} each stored report that {@link #needsNotice}, and each that later returns from the server log. */
+    void watchUnnotified(Consumer<AbuseReport> listener) {
+        listReports(NOTICE_FLAGS, _ -> true).forEach(listener);
+        table.addReturnListener(key -> {
+            ObjectNode row = table.findLocal(key);
+            if (row != null && lacksFlags(row, NOTICE_FLAGS)) {
+                listener.accept(parseRow(row));
+            }
+        });
+    }
+
+    boolean needsNotice(AbuseReport report) {
+        ObjectNode row = table.findLocal(createKey(report));
+        return row != null && lacksFlags(row, NOTICE_FLAGS);
+    }
+
+    private static boolean lacksFlags(ObjectNode row, List<Flag> flags) {
+        return flags.stream().noneMatch(flag -> row.has(flag.property));
+    }
+
+    boolean containsReport(AbuseReport report) {
+        return table.containsLocal(createKey(report));
+    }
+
+    /** Returns whether the room's open reports of the same user, and of the same other server, are below their limits. */
+    boolean hasQuota(AbuseReport report) {
+        String[] key = createKey(report);
+        List<String> reporterIds = table.listLocal(key[0], key[1]).stream()
+                .filter(row ->
+                        !row.has(Flag.CLOSED_BY_MODERATOR.property) && !row.has(Flag.CLOSED_BY_OPERATOR.property))
+                .map(row -> parseRow(row).reporterId())
+                .toList();
+        return reporterIds.stream().filter(report.reporterId()::equals).count() < MAX_OPEN_PER_USER
+                && (key[1].equals(context.serverName()) || reporterIds.size() < MAX_OPEN_PER_SERVER);
+    }
+
+    void addReport(AbuseReport report) {
+        table.put(report.toJson(), createKey(report));
+    }
+
+    void setFlag(AbuseReport report, Flag flag) {
+        ObjectNode row = table.findLocal(createKey(report));
+        if (row != null) {
+            table.put(row.put(flag.property, true), createKey(report));
+        }
+    }
+
+    private List<AbuseReport> listReports(List<Flag> absentFlags, Predicate<AbuseReport> filter, String... keyPrefix) {
+        List<AbuseReport> reports = new ArrayList<>();
+        table.forEachLocal(
+                row -> {
+                    if (lacksFlags(row, absentFlags) && filter.test(parseRow(row))) {
+                        reports.add(parseRow(row));
+                    }
+                },
+                keyPrefix);
+        reports.sort(Comparator.comparingLong(AbuseReport::timestamp).reversed());
+        return reports;
+    }
+
+    /** A report that nobody has closed stays, unless it is from another server, whose operator has it too. */
+    private void deleteExpired() {
+        long minTimestamp = context.time().getWallMillis() - EXPIRY_MILLIS;
+        List<String[]> keys = new ArrayList<>();
+        table.forEachLocal(row -> {
+            AbuseReport report = parseRow(row);
+            if (report.timestamp() < minTimestamp
+                    && (row.has(Flag.CLOSED_BY_OPERATOR.property)
+                            || !Identifiers.isUserOfServer(report.reporterId(), context.serverName()))) {
+                keys.add(createKey(report));
+            }
+        });
+        var _ = SlicedLoop.runActions(context, keys, key -> {
+            if (context.commitGate().isStorageAvailable()) {
+                table.delete(key);
+            }
+        });
+    }
+
+    private static AbuseReport parseRow(ObjectNode row) {
+        return AbuseReport.fromJson(new JsonFields(row));
+    }
+
+    private static String[] createKey(AbuseReport report) {
+        return new String[] {
+            Objects.requireNonNullElse(report.roomId(), ""),
+            Identifiers.getServerName(report.reporterId()),
+            Long.toString(report.computeId())
+        };
+    }
+}
