@@ -46,6 +46,7 @@ public interface Protocol {
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,
             Message.RoomDigests.FEATURE,
+            Message.DirectoryDigest.BUCKETS_FEATURE,
             Message.Pull.FEATURE,
             Message.Pull.EXPIRY_FEATURE,
             Message.Pull.REDACTIONS_FEATURE,

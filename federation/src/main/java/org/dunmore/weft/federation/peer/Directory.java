@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -46,6 +47,9 @@ public final class Directory {
         void onKeyRevoked(ServerKey key);
 
         void forwardRecord(byte[] record);
+
+        /** Asks the peer for the digests of its buckets. Returns false if those are unavailable or not worth a round trip. */
+        boolean tryRequestBuckets(Connection connection);
     }
 
     private record Entry(long hash, long updatedMillis, int version) {}
@@ -60,16 +64,18 @@ public final class Directory {
     private final Map<String, Entry> descriptorEntries = new HashMap<>();
     private final Long2ObjectLinkedOpenHashMap<byte[]> records = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<ServerKey> revokedKeys = new HashSet<>();
+    private final DirectoryBuckets buckets = new DirectoryBuckets();
     private long digest;
     private long recordBytes;
     private int version;
     private boolean atHub;
+    private byte @Nullable [] newOwnRecord;
     private boolean hasDescriptorOfOtherDisk;
 
     Directory(NodeContext context, Listener listener) {
         this.context = context;
         this.listener = listener;
-        fetcher = new DirectoryFetcher(context.scheduler(), this::createDigest, this::sendSummary);
+        fetcher = new DirectoryFetcher(context.scheduler(), this::createDigest, new FetchRequests());
         context.store().scanPrefix(Table.DESCRIPTORS.createKey(), (_, value) -> {
             ByteReader reader = new ByteReader(value);
             ServerCertificate certificate = ServerCertificate.readTrusted(reader);
@@ -180,6 +186,15 @@ public final class Directory {
         return new DirectoryDigest(digest, records.size());
     }
 
+    DirectoryDigest createBucketDigest() {
+        return new DirectoryDigest(digest, records.size(), buckets.listDigests());
+    }
+
+    /** Returns this server's encoded descriptor if it was signed since the start, so that peers may lack it. */
+    byte @Nullable [] findNewOwnRecord() {
+        return newOwnRecord;
+    }
+
     long getDigest() {
         return digest;
     }
@@ -209,7 +224,8 @@ public final class Directory {
                 new Descriptor(certificate, nextVersion, settings.addresses(), site, settings.metered());
         ByteWriter record = new ByteWriter().writeByte(DESCRIPTOR_RECORD);
         descriptor.writeSigned(record, context.identity().signingKey());
-        storeDescriptor(descriptor, record.toByteArray());
+        newOwnRecord = record.toByteArray();
+        storeDescriptor(descriptor, newOwnRecord);
     }
 
     /** Publishes {@link Descriptor#UNLABELED_HUB}, unless this server has a site label. */
@@ -229,6 +245,16 @@ public final class Directory {
     /** Returns whether a peer has many records that this server lacks, and is sending them. */
     boolean isFetching() {
         return fetcher.isFetching();
+    }
+
+    /** Returns whether the directory has nothing but this server's descriptor, or {@link #awaitsRecords}. */
+    boolean isIncomplete() {
+        return records.size() <= 1 || awaitsRecords();
+    }
+
+    /** Returns when the first descriptor of a server last arrived. */
+    long getLastNewServerMillis() {
+        return fetcher.getLastRecordMillis();
     }
 
     /** Like {@link #isFetching}, but also true for a time after the records have stopped. */
@@ -257,14 +283,25 @@ public final class Directory {
         connection.chargeOverhead(connection.getResponseCost(excessBytes), "the directory");
     }
 
-    private void sendSummary(Connection connection, boolean limited) {
-        List<Long> hashes = records.keySet()
-                .longStream()
+    private LongStream streamHashes(long bucketMask) {
+        return records.keySet().longStream().filter(hash -> DirectoryBuckets.containsHash(bucketMask, hash));
+    }
+
+    /** Returns whether this server has many more records than {@code summary} lists. */
+    boolean hasManyMoreRecords(DirectorySummary summary) {
+        return streamHashes(summary.bucketMask())
+                        .limit(DirectorySummary.MAX_HASHES)
+                        .count()
+                > summary.hashes().size() + DirectoryFetcher.MAX_SMALL_DIFFERENCE;
+    }
+
+    private void sendSummary(Connection connection, boolean limited, long bucketMask) {
+        List<Long> hashes = streamHashes(bucketMask)
                 .limit(DirectorySummary.MAX_HASHES)
                 .boxed()
                 .toList();
         connection.hasSentSummary = true;
-        connection.sendMessage(new DirectorySummary(hashes, limited));
+        connection.sendMessage(new DirectorySummary(hashes, limited, bucketMask));
         chargeSentBytes(connection, (long) Long.BYTES * hashes.size());
     }
 
@@ -273,14 +310,14 @@ public final class Directory {
             return message.hashes().size();
         }
         connection.unansweredDigestCount--;
-        updatePeerNew(connection, message.hashes().size());
+        if (message.bucketMask() == DirectorySummary.ALL_BUCKETS) {
+            updatePeerNew(connection, message.hashes().size());
+        }
         Set<Long> heldHashes = new HashSet<>(message.hashes());
-        List<byte[]> missing = new ArrayList<>();
-        records.forEach((hash, record) -> {
-            if (!heldHashes.contains(hash)) {
-                missing.add(record);
-            }
-        });
+        List<byte[]> missing = streamHashes(message.bucketMask())
+                .filter(hash -> !heldHashes.contains(hash))
+                .mapToObj(records::get)
+                .toList();
         cancelTransfer(connection);
         if (!missing.isEmpty()) {
             DirectoryTransfer transfer =
@@ -298,6 +335,8 @@ public final class Directory {
         if (records.size() > formerCount && message.records().size() >= DirectoryTransfer.RECORDS_PER_MESSAGE) {
             fetcher.recordProgress(connection);
         }
+        // Only the root key adds a record, so a peer cannot repeat this work.
+        connection.grantAllowance((long) RECORD_COST * (records.size() - formerCount));
         return cost;
     }
 
@@ -411,6 +450,7 @@ public final class Directory {
         if (replaced != null) {
             recordBytes -= records.remove(replaced.hash).length;
             digest ^= replaced.hash;
+            buckets.toggleHash(replaced.hash);
         }
         Peer peer = getPeer(name);
         sites.moveServer(peer.getPublishedSite(), descriptor.site());
@@ -423,10 +463,25 @@ public final class Directory {
         records.put(hash, record);
         recordBytes += record.length;
         digest ^= hash;
+        buckets.toggleHash(hash);
         return hash;
     }
 
     private static long hashRecord(byte[] record) {
         return new ByteReader(Sha256.hash(record)).readLong();
+    }
+
+    private final class FetchRequests implements DirectoryFetcher.Requests {
+        @Override
+        public void sendSummary(Connection connection, boolean limited) {
+            Directory.this.sendSummary(connection, limited, DirectorySummary.ALL_BUCKETS);
+        }
+
+        @Override
+        public void requestDifference(Connection connection, DirectoryDigest peerDigest) {
+            if (!peerDigest.bucketDigests().isEmpty() || !listener.tryRequestBuckets(connection)) {
+                Directory.this.sendSummary(connection, true, buckets.findDifferences(peerDigest.bucketDigests()));
+            }
+        }
     }
 }

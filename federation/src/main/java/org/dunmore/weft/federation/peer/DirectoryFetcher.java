@@ -28,15 +28,18 @@ final class DirectoryFetcher {
     /** A request for many records, which ends when the directory has {@code recordCount} or {@code source} stalls. */
     private record Fetch(Connection source, int recordCount, long startMillis) {}
 
-    /** Sends a {@code DirectorySummary}. */
-    @FunctionalInterface
-    interface SummarySender {
+    /** Sends the messages that make a peer send records. */
+    interface Requests {
+        /** Sends a summary of the whole directory. */
         void sendSummary(Connection connection, boolean limited);
+
+        /** Requests the records of a peer that has about as many as this server. */
+        void requestDifference(Connection connection, DirectoryDigest peerDigest);
     }
 
     private final Scheduler scheduler;
     private final Supplier<DirectoryDigest> ownDigest;
-    private final SummarySender summarySender;
+    private final Requests requests;
     private final Alarm fetchAlarm;
 
     /** The unanswered digests of peers with many more records, in order of arrival. */
@@ -48,10 +51,10 @@ final class DirectoryFetcher {
     private @Nullable Fetch fetch;
     private long lastRecordMillis = Scheduler.DISTANT_PAST;
 
-    DirectoryFetcher(Scheduler scheduler, Supplier<DirectoryDigest> ownDigest, SummarySender summarySender) {
+    DirectoryFetcher(Scheduler scheduler, Supplier<DirectoryDigest> ownDigest, Requests requests) {
         this.scheduler = scheduler;
         this.ownDigest = ownDigest;
-        this.summarySender = summarySender;
+        this.requests = requests;
         fetchAlarm = new Alarm(scheduler, this::advanceFetch);
     }
 
@@ -69,7 +72,7 @@ final class DirectoryFetcher {
         fetch = sourceFetch;
         openFetches.keySet().stream()
                 .filter(other -> !other.equals(source))
-                .forEach(other -> summarySender.sendSummary(other, true));
+                .forEach(other -> requests.sendSummary(other, true));
         openFetches.keySet().retainAll(Set.of(source));
     }
 
@@ -80,15 +83,17 @@ final class DirectoryFetcher {
             waitingDigests.remove(connection);
             return 0;
         }
-        if (message.recordCount() < ownDigest.get().recordCount() - MAX_SMALL_DIFFERENCE && connection.hasSentSummary) {
-            // The peer is catching up, and sends another digest when it has done so.
+        if (message.recordCount() < ownDigest.get().recordCount() - MAX_SMALL_DIFFERENCE
+                && (connection.hasSentSummary || connection.hasFeature(DirectoryDigest.BUCKETS_FEATURE))) {
+            // The peer is catching up, and sends another digest when it has done so. With the feature, it sends its own
+            // descriptor unrequested.
             waitingDigests.remove(connection);
             return 0;
         }
         if (message.recordCount() <= ownDigest.get().recordCount() + MAX_SMALL_DIFFERENCE) {
             waitingDigests.remove(connection);
             openFetches.remove(connection);
-            summarySender.sendSummary(connection, true);
+            requests.requestDifference(connection, message);
         } else if (connection.getPeer().isOverWan() || isFetchingOverLan()) {
             waitingDigests.put(connection, message);
             if (fetch != null && fetch.source.equals(connection) && isFetching()) {
@@ -101,6 +106,10 @@ final class DirectoryFetcher {
             startFetch(connection, message);
         }
         return ownDigest.get().recordCount();
+    }
+
+    long getLastRecordMillis() {
+        return lastRecordMillis;
     }
 
     boolean isFetching() {
@@ -149,6 +158,6 @@ final class DirectoryFetcher {
         fetch = new Fetch(source, message.recordCount(), scheduler.getNow());
         openFetches.keySet().removeIf(connection -> !connection.isOpen());
         openFetches.put(source, fetch);
-        summarySender.sendSummary(source, false);
+        requests.sendSummary(source, false);
     }
 }

@@ -3,7 +3,9 @@ package org.dunmore.weft.federation.peer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -24,6 +26,12 @@ final class DirectoryGossip {
     /** Every server passes a new descriptor on, so more would only multiply the copies on the links between sites. */
     private static final int SHARED_PATH_FANOUT = 3;
 
+    /** With more connections the forwarding delay grows, so that a seed's rate of messages does not. */
+    private static final int MAX_UNPACED_CONNECTION_COUNT = 64;
+
+    /** The summary of a smaller directory is no longer than the digests of both ends' buckets. */
+    private static final int MIN_RECORDS_FOR_BUCKETS = DirectoryDigest.BUCKET_COUNT;
+
     private static final int REQUESTED_PEER_COUNT = 2;
     private static final long REQUEST_INTERVAL_MILLIS = 3000;
 
@@ -32,6 +40,12 @@ final class DirectoryGossip {
     private final Collection<Connection> connections;
     private final List<byte[]> pendingRecords = new ArrayList<>();
     private final Alarm alarm;
+
+    /** The connections on which this server's last digest had buckets. */
+    private final Set<Connection> bucketRecipients = new HashSet<>();
+
+    private final Set<Connection> ownRecordRecipients = new HashSet<>();
+    private boolean hasPendingRevocation;
     private long nextRequestMillis = Scheduler.DISTANT_PAST;
 
     /** {@code connections} is a view of the open connections. */
@@ -44,31 +58,72 @@ final class DirectoryGossip {
 
     void forwardRecord(byte[] record) {
         pendingRecords.add(record);
-        alarm.wakeAfter(FORWARD_DELAY_MILLIS);
+        hasPendingRevocation |= Directory.isRevocation(record);
+        int pacingFactor = hasPendingRevocation ? 1 : 1 + connections.size() / MAX_UNPACED_CONNECTION_COUNT;
+        alarm.wakeAfter(FORWARD_DELAY_MILLIS * pacingFactor);
+    }
+
+    void handleDisconnected(Connection connection) {
+        bucketRecipients.remove(connection);
+        ownRecordRecipients.remove(connection);
     }
 
     void sendDigest(Connection connection) {
-        connection.sentDirectoryDigest = directory.getDigest();
+        bucketRecipients.remove(connection);
+        sendDigest(connection, directory.createDigest());
+    }
+
+    /** See {@link Directory.Listener#tryRequestBuckets}. The peer answers buckets with its own. */
+    boolean tryRequestBuckets(Connection connection) {
+        boolean usesBuckets = directory.countRecords() > MIN_RECORDS_FOR_BUCKETS
+                && connection.hasFeature(DirectoryDigest.BUCKETS_FEATURE);
+        if (usesBuckets) {
+            sendBuckets(connection);
+        }
+        return usesBuckets;
+    }
+
+    private void sendBuckets(Connection connection) {
+        bucketRecipients.add(connection);
+        sendDigest(connection, directory.createBucketDigest());
+    }
+
+    private void sendDigest(Connection connection, DirectoryDigest message) {
+        connection.sentDirectoryDigest = message.digest();
         connection.unansweredDigestCount++;
-        connection.sendMessage(directory.createDigest());
+        connection.sendMessage(message);
     }
 
     /** Answers a digest, and returns the cost. A peer repeats its digest to keep a directory link open, or to get this server's. */
     long handleDigest(Connection connection, DirectoryDigest message) {
-        if (message.digest() == connection.receivedDirectoryDigest) {
+        boolean differs = message.digest() != directory.getDigest();
+        if (!message.bucketDigests().isEmpty()) {
+            if (differs && !bucketRecipients.contains(connection)) {
+                sendBuckets(connection);
+            }
+        } else if (message.digest() == connection.receivedDirectoryDigest) {
             connection.markUsed();
-            if (message.digest() != directory.getDigest() && connection.sentDirectoryDigest != directory.getDigest()) {
+            if (differs && connection.sentDirectoryDigest != directory.getDigest()) {
                 sendDigest(connection);
             }
         }
         connection.receivedDirectoryDigest = message.digest();
-        return directory.handleDigest(connection, message);
+        long cost = directory.handleDigest(connection, message);
+        // This follows the summary, whose response must still hold the descriptor of a lost disk.
+        byte[] ownRecord = directory.findNewOwnRecord();
+        if (ownRecord != null
+                && connection.outbound
+                && connection.hasFeature(DirectoryDigest.BUCKETS_FEATURE)
+                && message.recordCount() > directory.countRecords() + DirectoryFetcher.MAX_SMALL_DIFFERENCE
+                && ownRecordRecipients.add(connection)) {
+            connection.sendMessage(new DirectoryRecords(List.of(ownRecord)));
+        }
+        return cost;
     }
 
     /** Answers a summary, and returns the cost. If it is limited and lacks many records, the peer chooses a source by the digest. */
     long handleSummary(Connection connection, DirectorySummary message) {
-        int recordCount = Math.min(directory.createDigest().recordCount(), DirectorySummary.MAX_HASHES);
-        if (!message.limited() || recordCount <= message.hashes().size() + DirectoryFetcher.MAX_SMALL_DIFFERENCE) {
+        if (!message.limited() || !directory.hasManyMoreRecords(message)) {
             return directory.handleSummary(connection, message);
         }
         Directory.cancelTransfer(connection);
@@ -106,7 +161,7 @@ final class DirectoryGossip {
 
     /** A fetch holds descriptors back until its end, or each of its messages would cause a message to every peer. */
     private void sendPendingRecords() {
-        if (directory.isFetching() && pendingRecords.stream().noneMatch(Directory::isRevocation)) {
+        if (directory.isFetching() && !hasPendingRevocation) {
             alarm.wakeAfter(FORWARD_DELAY_MILLIS);
             return;
         }
@@ -116,10 +171,11 @@ final class DirectoryGossip {
             selectRecipients().forEach(connection -> connection.sendMessage(new DirectoryRecords(pendingRecords)));
         }
         pendingRecords.clear();
+        hasPendingRevocation = false;
     }
 
     private Collection<Connection> selectRecipients() {
-        if (pendingRecords.stream().anyMatch(Directory::isRevocation)) {
+        if (hasPendingRevocation) {
             return connections;
         }
         List<Connection> recipients = new ArrayList<>();

@@ -27,6 +27,9 @@ final class DirectoryLinks {
     /** After a start, the connections to the seeds stay open for longer than this. */
     private static final long START_DELAY_MILLIS = 30_000;
 
+    /** While servers keep starting, a join may need a descriptor that only the seeds have. */
+    private static final long SEED_RELEASE_DELAY_MILLIS = 10_000;
+
     private static final long POLL_MILLIS = 1000;
 
     // Handshakes cost at most 400 bit/s, or 27 bit/s if metered, also if a peer closes each link.
@@ -80,6 +83,7 @@ final class DirectoryLinks {
     boolean renewLinks() {
         long now = scheduler.getNow();
         requestLink();
+        closeCrowdedSeeds(now);
         renewedMillis.keySet().removeIf(connection -> !connection.isOpen());
         boolean sent = false;
         for (Map.Entry<Connection, Long> link : renewedMillis.entrySet()) {
@@ -94,6 +98,41 @@ final class DirectoryLinks {
         return sent;
     }
 
+    /** Closes the unused connections to the seeds once other links replace them, long before they would be idle. */
+    private void closeCrowdedSeeds(long now) {
+        if (!prefersOtherLinks()
+                || countLinks() < LINK_COUNT
+                || directory.isIncomplete()
+                || now - directory.getLastNewServerMillis() < SEED_RELEASE_DELAY_MILLIS) {
+            return;
+        }
+        connections.stream()
+                .filter(connection -> connection.outbound
+                        && seeds.isSeed(connection.getPeer())
+                        && !renewedMillis.containsKey(connection)
+                        && connection.retainingRoomIds.isEmpty()
+                        && connection.receivedDirectoryDigest == directory.getDigest()
+                        && now - connection.lastUsedMillis >= SEED_RELEASE_DELAY_MILLIS)
+                .toList()
+                .forEach(connection -> connection.close(false, "other links replace the seed"));
+    }
+
+    /** A metered server saves the handshakes, and one without an address needs its seed. */
+    private boolean prefersOtherLinks() {
+        return seeds.isCrowded() && !metered && !self.getAddresses().isEmpty();
+    }
+
+    private long countLinks() {
+        return connections.stream().filter(this::isLink).count();
+    }
+
+    private boolean isLink(Connection connection) {
+        return ranksAboveSelf(connection.getPeer())
+                && !(prefersOtherLinks()
+                        && seeds.isSeed(connection.getPeer())
+                        && !renewedMillis.containsKey(connection));
+    }
+
     private void requestLink() {
         long now = scheduler.getNow();
         if (target != null && target.connection != null) {
@@ -101,9 +140,7 @@ final class DirectoryLinks {
             renewedMillis.put(target.connection, now);
             target = null;
         }
-        long linkCount = connections.stream()
-                .filter(connection -> ranksAboveSelf(connection.getPeer()))
-                .count();
+        long linkCount = countLinks();
         Predicate<Peer> filter =
                 linkCount < (metered ? METERED_LINK_COUNT : LINK_COUNT) ? _ -> true : findReportLinkFilter();
         // A server without an address stays connected to its home relays and to a seed.
@@ -119,7 +156,8 @@ final class DirectoryLinks {
                 seeds.requestConnections();
             }
         }
-        if (target == null && now >= firstDialMillis && handshakes.getAvailableMillis(now) <= now) {
+        boolean mayDial = now >= firstDialMillis || (prefersOtherLinks() && !directory.isIncomplete());
+        if (target == null && mayDial && handshakes.getAvailableMillis(now) <= now) {
             target = findCandidate(now, filter);
             targetSinceMillis = now;
         }
@@ -136,8 +174,8 @@ final class DirectoryLinks {
     private @Nullable Predicate<Peer> findReportLinkFilter() {
         List<Peer> linkedPeers = connections.stream()
                 .filter(connection -> connection.getPeer().reporting || !connection.lacksFeature(ReportMessage.FEATURE))
+                .filter(this::isLink)
                 .map(Connection::getPeer)
-                .filter(this::ranksAboveSelf)
                 .toList();
         if (linkedPeers.isEmpty()) {
             return peer -> peer.reporting;

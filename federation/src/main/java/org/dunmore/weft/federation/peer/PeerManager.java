@@ -384,6 +384,11 @@ public final class PeerManager {
         return seeds.matchesAllSeeds(predicate);
     }
 
+    /** See {@link Seeds#isCrowdedSeed}. */
+    public boolean isCrowdedSeed(Peer peer) {
+        return seeds.isCrowdedSeed(peer);
+    }
+
     /** Returns whether the first dial of a seed has neither completed nor failed. */
     public boolean isDialingUnknownSeed() {
         return seeds.isFirstDialPending();
@@ -414,6 +419,9 @@ public final class PeerManager {
         ResponseTimeout timeout = new ResponseTimeout(
                 peer.path, PeerCounts.countPeers(directory.getPeers()).getSmallerSideCount(), scheduler.getNow());
         timeout.setRetrySlackMillis(peer.retrySlackMillis);
+        if (outbound && seeds.isSeed(peer)) {
+            timeout.setBusyPeerCheck(directory::isIncomplete);
+        }
         Connection connection =
                 new Connection(connectionId, peer, certificate, outbound, timeout, connectionOwner, scheduler);
         connections.put(connectionId, connection);
@@ -436,6 +444,7 @@ public final class PeerManager {
         LOG.debug("Disconnected from {}: {}", peer.getName(), cause);
         connections.remove(connection.id);
         connection.markClosed();
+        gossip.handleDisconnected(connection);
         peer.connection = null;
         peer.retrySlackMillis = failed && !peer.isRelayed() ? connection.liveness.computeRetrySlackMillis() : 0;
         planner.recordDisconnected(peer);
@@ -637,6 +646,11 @@ public final class PeerManager {
         @Override
         public void forwardRecord(byte[] record) {
             gossip.forwardRecord(record);
+        }
+
+        @Override
+        public boolean tryRequestBuckets(Connection connection) {
+            return gossip.tryRequestBuckets(connection);
         }
     }
 }

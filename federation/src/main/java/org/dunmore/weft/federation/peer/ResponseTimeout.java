@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
+import java.util.function.BooleanSupplier;
 import org.dunmore.weft.federation.link.BatchInterval;
 
 /**
@@ -19,6 +20,9 @@ final class ResponseTimeout {
     /** A peer that is heard only this soon after a connection opens has sent its {@code Hello}, and may be too busy for more. */
     private static final long HELLO_WINDOW_MILLIS = 1000;
 
+    /** The handshakes of servers that start at once can occupy their seed for this long, and each repeated one adds to that. */
+    private static final long BUSY_PEER_SLACK_MILLIS = 45_000;
+
     private static final int SLACK_FACTOR = 3;
     private static final long FIRST_CONGESTION_MILLIS = 1500;
     private static final int CONGESTION_GROWTH_FACTOR = 3;
@@ -34,6 +38,7 @@ final class ResponseTimeout {
     final BatchInterval batchInterval = new BatchInterval();
     private final PathEstimator path;
     private final long openedMillis;
+    private BooleanSupplier busyPeerCheck = () -> false;
     private long initialSlackMillis;
     private long retrySlackMillis;
     private long receivedBytes;
@@ -54,6 +59,11 @@ final class ResponseTimeout {
         retrySlackMillis = millis;
     }
 
+    /** Extends the timeout of each request that is sent while {@code check} is true. A response is overdue as early as without it. */
+    void setBusyPeerCheck(BooleanSupplier check) {
+        busyPeerCheck = check;
+    }
+
     /**
      * Returns the slack for the next connection after this one has failed. If the peer fell silent right after the
      * handshake, the timeout doubles: that peer is busy, and each new handshake adds to its load.
@@ -70,8 +80,10 @@ final class ResponseTimeout {
     }
 
     long getTimeoutMillis(long now) {
-        return getBaseTimeoutMillis()
-                + Math.max(getTotalSlackMillis(now), computeDecay(retrySlackMillis, now - openedMillis));
+        long busyMillis = busyPeerCheck.getAsBoolean()
+                ? BUSY_PEER_SLACK_MILLIS
+                : computeDecay(retrySlackMillis, now - openedMillis);
+        return getBaseTimeoutMillis() + Math.max(getTotalSlackMillis(now), busyMillis);
     }
 
     /** Returns {@link #getTimeoutMillis} without the slack of late responses, which earlier cuts may have caused. */

@@ -21,6 +21,8 @@ final class Seeds {
 
     private static final int METERED_REFRESH_FACTOR = 32;
 
+    private static final int MAX_SERVERS_FOR_SEED_LINKS = 128;
+
     private static final class Seed {
         final String address;
         final Peer placeholder;
@@ -79,6 +81,15 @@ final class Seeds {
 
     boolean isSeed(Peer peer) {
         return seeds.stream().anyMatch(seed -> seed.peer.equals(peer));
+    }
+
+    /** Returns whether {@code peer} is a seed of a federation so large that servers must take their lasting links elsewhere. */
+    boolean isCrowdedSeed(Peer peer) {
+        return isCrowded() && isSeed(peer);
+    }
+
+    boolean isCrowded() {
+        return peers.size() > MAX_SERVERS_FOR_SEED_LINKS;
     }
 
     /** Returns whether there is a seed, and the server at each seed's address passes {@code predicate}. */

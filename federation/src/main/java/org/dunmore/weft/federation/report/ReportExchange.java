@@ -146,6 +146,7 @@ public final class ReportExchange {
                 self,
                 peers.getConnections(),
                 connection -> links.containsKey(connection) && links.get(connection).selectedBySelf,
+                peers::isCrowdedSeed,
                 peers.getSites().getOwnSiteSize(),
                 scheduler.getNow());
         parents.forEach(this::getLink);

@@ -23,7 +23,12 @@ final class ReportParents {
      * replaced only by one of a better class, and the oldest connection, which is the likeliest to last, is preferred.
      */
     static List<Connection> selectParents(
-            Peer self, List<Connection> connections, Predicate<Connection> isParent, int siteSize, long now) {
+            Peer self,
+            List<Connection> connections,
+            Predicate<Connection> isParent,
+            Predicate<Peer> isCrowdedSeed,
+            int siteSize,
+            long now) {
         List<Connection> parents = connections.stream()
                 .filter(connection -> connection.hasFeature(ReportMessage.FEATURE))
                 .filter(connection -> connection.getPeer().ranksAbove(self)
@@ -32,6 +37,7 @@ final class ReportParents {
                                 (Connection connection) -> connection.getPeer().isOnProbation(now))
                         .thenComparing(connection -> !connection.getPeer().ranksAbove(self))
                         .thenComparing(connection -> connection.getPeer().isMetered())
+                        .thenComparing(connection -> isCrowdedSeed.test(connection.getPeer()))
                         .thenComparing(connection -> connection.getPeer().isShared())
                         .thenComparing(connection -> !isParent.test(connection))
                         .thenComparingLong(Connection::getOpenedMillis))

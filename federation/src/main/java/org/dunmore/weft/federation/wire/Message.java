@@ -69,19 +69,31 @@ public sealed interface Message {
         }
     }
 
-    /** The XOR of the hashes of the sender's directory records. A difference is answered by a summary. */
-    record DirectoryDigest(long digest, int recordCount) implements Message {}
+    /**
+     * The XOR of the hashes of the sender's directory records. A difference is answered by a summary.
+     *
+     * @param bucketDigests empty, or {@link #BUCKET_COUNT} digests of parts of the directory
+     */
+    record DirectoryDigest(long digest, int recordCount, List<Integer> bucketDigests) implements Message {
+        public static final String BUCKETS_FEATURE = "buckets";
+        public static final int BUCKET_COUNT = Long.SIZE;
+
+        public DirectoryDigest(long digest, int recordCount) {
+            this(digest, recordCount, List.of());
+        }
+    }
 
     /**
-     * The hashes of the sender's directory records. Answered by the records that it lacks.
+     * The hashes of the sender's directory records in the buckets of {@code bucketMask}. Answered by the records that it lacks there.
      *
      * @param limited whether a receiver that has many more records answers with its digest instead
      */
-    record DirectorySummary(List<Long> hashes, boolean limited) implements Message {
+    record DirectorySummary(List<Long> hashes, boolean limited, long bucketMask) implements Message {
         public static final int MAX_HASHES = 32_768;
+        public static final long ALL_BUCKETS = -1;
 
         public DirectorySummary(List<Long> hashes) {
-            this(hashes, false);
+            this(hashes, false, ALL_BUCKETS);
         }
     }
 

@@ -79,13 +79,18 @@ public final class MessageCodec {
             case Pong m -> out.writeByte(2).writeBoolean(m.immediate());
             case DirectoryDigest m -> {
                 out.writeByte(3).writeLong(m.digest());
-                if (m.recordCount() > 0) {
+                if (m.recordCount() > 0 || !m.bucketDigests().isEmpty()) {
                     out.writeVarint(m.recordCount());
+                }
+                if (!m.bucketDigests().isEmpty()) {
+                    out.writeList(m.bucketDigests(), (digest, w) -> w.writeInt(digest));
                 }
             }
             case DirectorySummary m -> {
                 out.writeByte(4).writeList(m.hashes(), (hash, w) -> w.writeLong(hash));
-                if (m.limited()) {
+                if (m.bucketMask() != DirectorySummary.ALL_BUCKETS) {
+                    out.writeBoolean(m.limited()).writeLong(~m.bucketMask());
+                } else if (m.limited()) {
                     out.writeBoolean(true);
                 }
             }
@@ -231,11 +236,18 @@ public final class MessageCodec {
             case 0 -> readHello(in);
             case 1 -> new Ping();
             case 2 -> new Pong(in.readBoolean());
-            case 3 -> new DirectoryDigest(in.readLong(), in.getRemaining() > 0 ? in.readVarint() : 0);
+            case 3 ->
+                new DirectoryDigest(
+                        in.readLong(),
+                        in.getRemaining() > 0 ? in.readVarint() : 0,
+                        in.getRemaining() > 0
+                                ? in.readList(DirectoryDigest.BUCKET_COUNT, "bucket count", ByteReader::readInt)
+                                : List.of());
             case 4 ->
                 new DirectorySummary(
                         in.readList(DirectorySummary.MAX_HASHES, "hash count", ByteReader::readLong),
-                        in.getRemaining() > 0 && in.readBoolean());
+                        in.getRemaining() > 0 && in.readBoolean(),
+                        in.getRemaining() > 0 ? ~in.readLong() : DirectorySummary.ALL_BUCKETS);
             case 5 ->
                 new DirectoryRecords(in.readList(
                         DirectoryRecords.MAX_RECORDS,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -73,7 +74,9 @@ class MessageCodecTest {
             new Message.Busy(3, 70_000),
             new DirectoryDigest(-5, 400),
             new DirectorySummary(List.of(1L, -1L)),
-            new DirectorySummary(List.of(1L), true),
+            new DirectorySummary(List.of(1L), true, DirectorySummary.ALL_BUCKETS),
+            new DirectorySummary(List.of(1L), false, 2),
+            new DirectoryDigest(-5, 400, Collections.nCopies(DirectoryDigest.BUCKET_COUNT, -7)),
             new DirectoryRecords(List.of(bytes)),
             new Message.RoomDigests(
                     random.ints(Message.RoomDigests.BUCKET_COUNT).boxed().toList()),

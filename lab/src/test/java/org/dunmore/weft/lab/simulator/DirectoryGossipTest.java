@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +18,10 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DirectoryGossipTest {
     private static final int SERVER_COUNT = 20;
+    private static final int CROWDED_SERVER_COUNT = 130;
     private static final int WIPED_INDEX = 10;
 
     @Test
@@ -84,9 +85,6 @@ class DirectoryGossipTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a seed admits all handshakes at once, and they take it about as long as the longest timeout",
-            withExceptions = AssertionError.class)
     void serversThatStartAtOnceGetTheDirectoryFromOverloadedSeeds() {
         serversThatStartAtOnceTakeOneCopyFromBusySeeds(200);
     }
@@ -141,6 +139,66 @@ class DirectoryGossipTest {
                 Simulation.CONVERGENCE_MILLIS,
                 () -> "a join has no response");
         assertThat(joins).allSatisfy(join -> assertThat(join).isCompleted());
+    }
+
+    /** The camp's descriptor and that of a far server change during a cut. Two whole summaries have 2,080 bytes. */
+    @Test
+    void directoriesThatDifferInTwoRecordsExchangeAFractionOfTheirHashes() {
+        Simulation simulation = new Simulation(1, CROWDED_SERVER_COUNT);
+        SimulatedServer camp = simulation.getServers().getLast();
+        List<SimulatedServer> others = simulation.getServers().subList(0, camp.getIndex());
+        SimulatedServer movedServer = others.getLast();
+        simulation.startServers();
+        simulation.runFor(3000);
+        simulation.getNetwork().cutGroups(others, List.of(camp));
+        for (SimulatedServer server : List.of(camp, movedServer)) {
+            server.kill();
+            server.setSite("site-" + server.getIndex());
+            server.start();
+        }
+        simulation.runFor(3000);
+        List<Integer> hashCounts = new ArrayList<>();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof DirectorySummary summary) {
+                hashCounts.add(summary.hashes().size());
+            }
+        });
+
+        simulation.getNetwork().healNetwork();
+        simulation.runUntil(
+                () -> !findSiteLabel(camp, movedServer).isEmpty()
+                        && !findSiteLabel(movedServer, camp).isEmpty(),
+                10_000,
+                () -> "a changed descriptor has not arrived");
+
+        assertThat(hashCounts).isNotEmpty().allMatch(count -> count < CROWDED_SERVER_COUNT / 5);
+    }
+
+    private static String findSiteLabel(SimulatedServer observer, SimulatedServer server) {
+        return observer.getNode().getDirectory().getPeer(server.getName()).getSiteLabel();
+    }
+
+    @Test
+    void seedsOfALargeFederationSendNoWholeSummaryAndKeepFewConnections() {
+        Simulation simulation = new Simulation(1, CROWDED_SERVER_COUNT + 1);
+        SimulatedServer newServer = simulation.getServers().getLast();
+        List<SimulatedServer> others = simulation.getServers().subList(0, newServer.getIndex());
+        others.forEach(SimulatedServer::start);
+        simulation.runFor(25_000);
+        assertThat(others).allMatch(server -> server.getNode().getConnections().size() < 32);
+        AtomicInteger hashCount = new AtomicInteger();
+        simulation.addFrameListener((_, target, frame) -> {
+            if (target.equals(newServer) && MessageCodec.decode(frame) instanceof DirectorySummary summary) {
+                hashCount.addAndGet(summary.hashes().size());
+            }
+        });
+
+        newServer.start();
+        simulation.runFor(5000);
+
+        assertThat(simulation.getServers())
+                .allMatch(server -> server.getNode().getDirectory().countRecords() == CROWDED_SERVER_COUNT + 1);
+        assertThat(hashCount).hasValueLessThan(CROWDED_SERVER_COUNT / 5);
     }
 
     /** Returns a running count of the directory records in the frames whose source and target pass {@code filter}. */
