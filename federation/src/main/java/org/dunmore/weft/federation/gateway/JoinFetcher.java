@@ -265,6 +265,10 @@ public final class JoinFetcher {
         private boolean forbiddenByNamedServer;
         private boolean forbiddenByInviter;
         private boolean anyTransferBroke;
+
+        /** Whether a named source has responded during an attempt that ended without a status. */
+        private boolean anyBusySource;
+
         private boolean hasPrefetched;
         private boolean isCanceled;
         private boolean isFinished;
@@ -461,6 +465,7 @@ public final class JoinFetcher {
 
         private boolean mayRetry() {
             boolean anyAnswered = anyTransferBroke
+                    || anyBusySource
                     || unreachedPeers.stream().anyMatch(peer -> peer.getLastReachedMillis() >= requestMillis);
             return !unreachedPeers.isEmpty()
                     && !forbiddenByNamedServer
@@ -537,6 +542,9 @@ public final class JoinFetcher {
                     progressMillis = broughtEvents ? context.scheduler().getNow() : progressMillis;
                     boolean transferBroke = status == null && broughtEvents;
                     anyTransferBroke |= transferBroke;
+                    anyBusySource |= status == null
+                            && namesPeer(peer)
+                            && connection.wasHeardSince(now + peer.getRoundTripMillis() + 1);
                     if (transferBroke || !connection.isOpen()) {
                         recordUnreached(peer);
                     }

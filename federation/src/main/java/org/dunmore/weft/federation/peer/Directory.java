@@ -252,6 +252,10 @@ public final class Directory {
         return records.size() <= 1 || awaitsRecords();
     }
 
+    boolean awaitsRecordsOverWan() {
+        return fetcher.awaitsRecordsOverWan();
+    }
+
     /** Returns when the first descriptor of a server last arrived. */
     long getLastNewServerMillis() {
         return fetcher.getLastRecordMillis();
@@ -314,6 +318,9 @@ public final class Directory {
             updatePeerNew(connection, message.hashes().size());
         }
         Set<Long> heldHashes = new HashSet<>(message.hashes());
+        if (connection.isPeerNew && connection.getPeer().isOverWan()) {
+            sendNeighbors(connection, heldHashes);
+        }
         List<byte[]> missing = streamHashes(message.bucketMask())
                 .filter(hash -> !heldHashes.contains(hash))
                 .mapToObj(records::get)
@@ -326,6 +333,20 @@ public final class Directory {
             connection.scheduleOutbound(transfer);
         }
         return Math.max(message.hashes().size(), missing.size());
+    }
+
+    /** Sends the descriptors for the peer's {@link NearSourceFinder} without a grant, and adds them to {@code heldHashes}. */
+    private void sendNeighbors(Connection connection, Set<Long> heldHashes) {
+        List<byte[]> neighborRecords = new ArrayList<>();
+        for (Peer neighbor : NearSourceFinder.listLikelyNeighbors(connection.getPeer(), peerList)) {
+            long hash = requireNonNull(descriptorEntries.get(neighbor.getName())).hash;
+            if (heldHashes.add(hash)) {
+                neighborRecords.add(records.get(hash));
+            }
+        }
+        if (!neighborRecords.isEmpty()) {
+            connection.sendMessage(new DirectoryRecords(neighborRecords));
+        }
     }
 
     /** Like {@link #handleRecords(DirectoryRecords)}, for records from the peer of {@code connection}. */

@@ -124,6 +124,10 @@ final class DirectoryFetcher {
                         && scheduler.getNow() - fetch.startMillis < MAX_RECORD_WAIT_MILLIS);
     }
 
+    boolean awaitsRecordsOverWan() {
+        return fetch != null && fetch.source.getPeer().isOverWan() && awaitsRecords();
+    }
+
     private boolean isFetchingOverLan() {
         return fetch != null && !fetch.source.getPeer().isOverWan() && isFetching();
     }

@@ -39,6 +39,7 @@ final class DirectoryGossip {
     private final Directory directory;
     private final Collection<Connection> connections;
     private final List<byte[]> pendingRecords = new ArrayList<>();
+    private final Predicate<Peer> isSeed;
     private final Alarm alarm;
 
     /** The connections on which this server's last digest had buckets. */
@@ -49,7 +50,9 @@ final class DirectoryGossip {
     private long nextRequestMillis = Scheduler.DISTANT_PAST;
 
     /** {@code connections} is a view of the open connections. */
-    DirectoryGossip(NodeContext context, Directory directory, Collection<Connection> connections) {
+    DirectoryGossip(
+            NodeContext context, Directory directory, Collection<Connection> connections, Predicate<Peer> isSeed) {
+        this.isSeed = isSeed;
         this.context = context;
         this.directory = directory;
         this.connections = connections;
@@ -133,7 +136,7 @@ final class DirectoryGossip {
     }
 
     /** Makes some peers send a changed digest now, which they would otherwise send with a later heartbeat. */
-    void requestDigests(Predicate<Peer> isSeed) {
+    void requestDigests() {
         long now = context.scheduler().getNow();
         if (now < nextRequestMillis) {
             return;
@@ -180,8 +183,12 @@ final class DirectoryGossip {
         }
         List<Connection> recipients = new ArrayList<>();
         List<Connection> shared = new ArrayList<>();
+        // A server that starts sends its descriptor to the seeds itself.
+        boolean skipsFarSeeds = !pendingRecords.contains(directory.findNewOwnRecord());
         connections.stream()
                 .filter(connection -> !connection.isPeerNew)
+                .filter(connection ->
+                        !(skipsFarSeeds && connection.getPeer().isShared() && isSeed.test(connection.getPeer())))
                 .forEach(connection -> (connection.getPeer().isShared() ? shared : recipients).add(connection));
         for (int count = 0; count < SHARED_PATH_FANOUT && !shared.isEmpty(); count++) {
             recipients.add(shared.remove(context.scheduler().drawRandom(shared.size())));

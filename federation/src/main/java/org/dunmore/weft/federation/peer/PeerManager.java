@@ -86,6 +86,7 @@ public final class PeerManager {
     private final Seeds seeds;
     private final FeaturePredictor featurePredictor = new FeaturePredictor();
     private final DirectoryLinks directoryLinks;
+    private final NearSourceFinder nearSources;
     private final Long2ObjectLinkedOpenHashMap<Connection> connections = new Long2ObjectLinkedOpenHashMap<>();
     private final InboundScheduler inbound;
     private final FairQueue outboundQueue = new FairQueue();
@@ -109,7 +110,7 @@ public final class PeerManager {
         sites = new SiteMap(context.getServerName());
         admission = new ConnectionAdmission(context, directory);
         duplicateKeys = new DuplicateKeys(context);
-        gossip = new DirectoryGossip(context, directory, connections.values());
+        gossip = new DirectoryGossip(context, directory, connections.values(), this::isSeed);
         heartbeats = new Heartbeats(context, sites, connections.values());
         uplink = new UplinkMonitor(directory.getPeers(), listener::getLastBulkMillis);
         planner = new ConnectionPlanner(
@@ -123,6 +124,7 @@ public final class PeerManager {
         dialer = planner.getDialer();
         seeds = new Seeds(context, planner, connections.values(), directory.getPeers());
         directoryLinks = new DirectoryLinks(context, directory, gossip, planner, uplink, seeds, connections.values());
+        nearSources = new NearSourceFinder(context, directory, planner);
         heartbeatAlarm = new Alarm(scheduler, this::runUpkeep);
         heartbeatAlarm.wakeAfter(Heartbeats.INTERVAL_MILLIS);
         probeAlarm = new Alarm(scheduler, this::probeSilentPeers);
@@ -405,7 +407,11 @@ public final class PeerManager {
 
     /** Asks the connected seeds, or other peers, for the descriptors that they have not passed on yet. */
     public void requestDigests() {
-        gossip.requestDigests(seeds::isSeed);
+        gossip.requestDigests();
+    }
+
+    private boolean isSeed(Peer peer) {
+        return seeds.isSeed(peer);
     }
 
     private void addConnection(long connectionId, ServerCertificate certificate, boolean outbound) {
@@ -633,6 +639,7 @@ public final class PeerManager {
             if (connection != null && !directory.isCurrent(connection.certificate)) {
                 connection.close(true, "key replaced by a later generation");
             }
+            nearSources.handleDescriptor();
             listener.onPeerChanged(peer);
         }
 

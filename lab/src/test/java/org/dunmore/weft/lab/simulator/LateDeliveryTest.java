@@ -114,9 +114,6 @@ class LateDeliveryTest {
 
     /** Half of 80 servers join across 256 kbit/s at once. The random seeds have such joins too, but depend on timing. */
     @Test
-    @ExpectedToFail(
-            value = "each new server takes its own handshakes and history across the link, which take over a minute",
-            withExceptions = AssertionError.class)
     void joinsOverACongestedLinkGetAResponseWithinAMinute() {
         Simulation simulation = new Simulation(1, 80);
         simulation.disableEventChecks();
@@ -134,6 +131,7 @@ class LateDeliveryTest {
                 () -> joins.stream().allMatch(CompletableFuture::isDone),
                 Simulation.CONVERGENCE_MILLIS,
                 () -> joins.stream().filter(join -> !join.isDone()).count() + " joins have no response");
+        assertThat(joins).allSatisfy(join -> assertThat(join).isCompleted());
         new RandomRun(1911).runSeed();
         new RandomRun(70_984).runSeed();
     }
