@@ -8,5 +8,5 @@
 - **What failed.** A longer wait for only the first byte of a connection. A seed sends its `Hello` with the handshake, and falls silent after that.
   Doubling after any failure in the first 40 s: short cuts then did that too, and 8 of 72 relayed contacts carried under 20 kB, against none.
 - **Test.** `DirectoryGossipTest.serversThatStartAtOnceTakeOneCopyFromBusySeeds`, with the factor 64.
-- **Still open.** With 1/200 of a core, the handshakes take a seed 20 s, and no server has the directory after 120 s (`serversThatStartAtOnceGetTheDirectoryFromOverloadedSeeds`). A seed would have to admit fewer at a time.
+- **[Fixed later](../set-up-at-1000-servers.md#the-start).** With 1/200 of a core, the handshakes take a seed 20 s, and no server has the directory after 120 s (`serversThatStartAtOnceGetTheDirectoryFromOverloadedSeeds`).
 - **Cost.** A peer that accepts connections and does not respond keeps each for up to 30 s longer. It is overdue as early as before, so trees and fetches leave it as early.

@@ -1,4 +1,6 @@
-# Joins wait for two minutes on a congested link (open)
+# Joins wait for two minutes on a congested link
+
+Fixed by a third attempt: [the new servers share one directory](../set-up-at-1000-servers.md#joins-over-a-thin-link).
 
 In `LateDeliveryTest.joinsOverACongestedLinkGetAResponseWithinAMinute`, 40 new servers join across 256 kbit/s. The last response comes after 117 s, and 19 joins fail.
 
@@ -31,5 +33,5 @@ With the handshake and the history, one copy each is about 45 s of the link. Con
 
 **What failed.** One copy at a time from each seed, without grants: 9 to 14 failures. No copy across the link at all: 7 failures and 99 s, so a request for single descriptors was not built.
 
-**Still open.** 120 handshakes and 40 histories fill the link, and a join whose connection times out after 50 s without an event fails.
+**Left by this attempt.** 120 handshakes and 40 histories fill the link, and a join whose connection times out after 50 s without an event fails.
 **Cost.** New servers without labels on different links share a window until they have the directory. A hostile one can shrink that window, as it can that of a site that it claims.

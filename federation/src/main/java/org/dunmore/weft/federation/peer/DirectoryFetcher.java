@@ -140,9 +140,13 @@ final class DirectoryFetcher {
         if (waitingDigests.isEmpty()) {
             return;
         }
-        if (!isFetching()) {
+        while (!isFetching() && !waitingDigests.isEmpty()) {
             Map.Entry<Connection, DirectoryDigest> next = waitingDigests.pollFirstEntry();
-            startFetch(next.getKey(), next.getValue());
+            if (next.getValue().recordCount() > ownDigest.get().recordCount()) {
+                startFetch(next.getKey(), next.getValue());
+            } else {
+                requests.requestDifference(next.getKey(), next.getValue());
+            }
         }
         fetchAlarm.wakeAt(Math.min(getFetchEndMillis(), scheduler.getNow() + POLL_MILLIS));
     }

@@ -424,7 +424,7 @@ public sealed interface Message {
      * Answers an {@link Offer}.
      *
      * @param settled whether the message need not be repeated
-     * @param tips all tips of the sender, or none
+     * @param tips empty; earlier releases list their tips, which no release reads
      */
     record Receipt(RoomId roomId, EventId eventId, boolean settled, List<EventId> tips) implements Answer {}
 

@@ -152,6 +152,8 @@ class DirectoryGossipTest {
         simulation.runFor(3000);
         simulation.getNetwork().cutGroups(others, List.of(camp));
         for (SimulatedServer server : List.of(camp, movedServer)) {
+            // Its commit makes the directory durable.
+            simulation.awaitResult(simulation.getUser(server.getIndex()).createRoom("public"));
             server.kill();
             server.setSite("site-" + server.getIndex());
             server.start();

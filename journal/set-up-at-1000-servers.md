@@ -1,0 +1,71 @@
+# Starting and joining 1,000 servers
+
+**Problem.** The set-up of `headroom` failed on 1,000 real servers with idle CPUs: one join had no response in 60 s. Honest servers refused each other 68 times for "too many requests about room",
+seeds held 999 connections, and one `/metrics` request a second took 14% of a host's samples.
+
+Figures are from `weft scenario simulate-setup`, one run each, unless they say otherwise. `--cpu-cost 8` is an assumption for new JVMs on shared cores.
+
+## The start
+
+With 1,000 servers that start within 15 s, a seed's pass over its sockets took 300 to 700 ms, after which `InboundScheduler` gave input 10 ms. Cancellations waited in that queue, the seed sent records
+that its peers had, and charged those copies to them.
+
+| 1,000 servers | Directories complete, s | Summaries, MB | Connections of a seed 60 s later | Throttled pairs |
+|---|---|---|---|---|
+| 0.5.0 | Not within 241 | | | 443 |
+| Pushed descriptors and paced gossip alone | Not within 121 | | | |
+| A turn as long as the last wait, up to 500 ms | 42; 47 with server logs and reports | 42 | 596 | 0 |
+| Also buckets, pushed descriptors, paced gossip and no lasting links to seeds | 43 | 27 | 18 | 0 |
+
+The rest is one copy of 375 kB for each server from three seeds. Reports cost another 290 kB for each server, which is one copy too.
+
+**Summaries.** A difference of one record cost 8 kB in each direction, on every connection. With 64 bucket digests it costs about 400 bytes, and one more round trip.
+
+| Rejected | Why |
+|---|---|
+| Buckets in every digest | 256 bytes on each connection, also when nothing differs |
+| A history of own digests, which finds a peer's former state | It fails when both ends have changed |
+| An invertible Bloom table | It fails abruptly above its size, and still needs the summary |
+
+**Overloaded seeds.** If handshakes took a seed 20 s, each server timed out, and its next handshake added to the backlog. The earlier guess was that a seed must admit fewer at a time.
+It was enough that a server without the directory waits 45 s for its seeds. It has no room that a dead connection could delay.
+
+## Refusals
+
+**Wrong guess: a loop of `Link` and `UnknownRoom`, or tree churn.** Simulations of 160 to 400 servers showed no refusal. A shadow limit that applied a WAN's weights to every connection was exceeded 59 times among 200 servers, always by two
+announcements of about 200 tips within seconds, from a sender that saw a LAN.
+
+Concurrent joins leave one tip for each server. A sender paced long lists only if *its* round trip was a WAN's, and the receiver counted by *its own*. The simulator had given both ends the same measurement. On real hosts one end samples the SYN and the other the end of TLS.
+A refusal lasts five minutes in a large site, and the refused connection stays open and silent, which explains the join.
+
+| 200 servers, one room, up to 30 ms of measurement error | Refusals | Announcements until equal, MB |
+|---|---|---|
+| Before | 21 | 17.2 |
+| The sender always paces | 0, and none by the shadow limit | 13.8 |
+
+A higher threshold at the receiver was rejected: any threshold has two sides. The cost is that a withheld tip in the middle of 256 can take 42 s to show on a LAN too.
+
+Two further charges could throttle an honest peer, although no run showed it. The tips of a server whose join had not arrived were charged again at every append, and new descriptors counted as overhead, which 7,000 of them exceed.
+
+## Joins over a thin link
+
+40 new servers without labels start and join across 256 kbit/s ([earlier attempts](bugs/joins-wait-on-congested-link.md)). Those attempts assumed that new servers cannot find each other without the directory. But their source knows who is at the same distance, and four descriptors suffice.
+
+| Variant | Last response, s | Failed joins |
+|---|---|---|
+| Before (3 seeds) | 118 to 124 | 4 to 9 in each |
+| Buckets, and a long timeout for seeds (1 seed) | 84 | 2 |
+| Also, the source names neighbors first (6 seeds) | 46 to 63 | 1 in all |
+| Also, no descriptors back to far seeds, and retries of a source that has responded (12 seeds) | 41 to 56; once 92 | 0 |
+
+What remains is 40 copies of the history, because the joins begin before a neighbor has it.
+
+## Scans
+
+| Scan of all servers | Now |
+|---|---|
+| Each ranking counted the sites, and each descriptor woke every room | The directory keeps the sizes. Rooms wake if a member's descriptor or a site's class changes |
+| `/metrics` built the overview | Those gauges are cached for 10 ms a server |
+| `ContactGraph` searched after every report | At most once in 5 ms a server |
+| `PeerChangeDetector` | The connected peers, and 128 others in rotation |
+| `ReportStore` rehashed all names for each new one | An index in the directory |
