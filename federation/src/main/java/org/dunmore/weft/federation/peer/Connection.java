@@ -445,6 +445,11 @@ public final class Connection {
         return writeWindow.getWriteRate();
     }
 
+    /** Returns whether {@link #getWriteRate} may be the link's rate, and not that of a sender or receiver short of CPU time. */
+    public boolean mayLinkLimitRate() {
+        return peer.isOverWan() && peer.path.mayLimitRate(() -> owner.measurePacketRoundTripMillis(id));
+    }
+
     /** Returns the length of the chunk at {@code offset} of a pack. A live event may wait behind one chunk. */
     public int getChunkBytes(int packLength, int offset) {
         return sender.getChunkBytes(packLength, offset, getChunkBytes());

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
+import java.util.function.IntSupplier;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
@@ -237,6 +238,18 @@ final class PathEstimator {
     /** Returns whether recent pings waited in a queue for a quarter of the round trip, which shows a full link. */
     boolean isSaturated(long now) {
         return getQueueDelayMillis(now) > getQueueThresholdMillis();
+    }
+
+    /**
+     * Returns whether the path may limit a transfer. A short one ends its slow start at once, so it does only if TCP's round
+     * trip, which excludes the delays of both servers, shows a queue or is unknown.
+     */
+    boolean mayLimitRate(IntSupplier packetRoundTripMillis) {
+        if (getDelayClass() != 0) {
+            return true;
+        }
+        int millis = packetRoundTripMillis.getAsInt();
+        return millis < 0 || millis - minRoundTripMillis > getQueueThresholdMillis();
     }
 
     /** Returns the latest round trip, or -1 before the first sample. */

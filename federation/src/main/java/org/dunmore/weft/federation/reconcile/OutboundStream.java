@@ -538,7 +538,7 @@ final class OutboundStream implements Connection.StreamWorker {
 
     /** Starts to send {@code pack}, after a worker has shortened it if the link is slow. Returns the cost. */
     private long encodeForLink(byte[] pack, int limit) {
-        Coding coding = connection.getPeer().isOverWan()
+        Coding coding = connection.mayLinkLimitRate()
                 ? compactor.selectCoding(
                         pack,
                         connection.getWriteRate(),

@@ -16,6 +16,8 @@ import org.dunmore.weft.federation.wire.DensePacks;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Server 0 is behind a slow link. Servers 1 and 2 share a local network. */
 class DensePackTest {
@@ -77,6 +79,28 @@ class DensePackTest {
             fixture.awaitEvent(1, sendWords(fixture, 8000));
             assertThat(modeledChunks).hasSizeGreaterThan(1);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000000, true", "500000000, false"})
+    void shortPathCarriesDensePacksOnlyIfItIsFull(long bitsPerSecond, boolean expectsDensePacks) {
+        Simulation simulation = new Simulation(3, 2);
+        simulation.getServer(0).setSite("a");
+        simulation.getServer(1).setSite("b");
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), bitsPerSecond, 8, 0);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        List<Boolean> denseFlags = new ArrayList<>();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof PackChunk chunk
+                    && chunk.offset() == 0
+                    && chunk.packLength() > PackChunk.MAX_BYTES) {
+                denseFlags.add(DensePacks.isDense(chunk.bytes()));
+            }
+        });
+
+        fixture.awaitEvent(1, sendWords(fixture, 8000));
+
+        assertThat(denseFlags.subList(1, denseFlags.size())).containsOnly(expectsDensePacks);
     }
 
     private static EventId sendWords(Fixture fixture, int messageCount) {
