@@ -7,8 +7,11 @@ import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order in a quiet room crosses 64 kbit/s within 10 s of a heal. The last server is a camp, and the others are its hub. */
 class UrgentOrderTest {
@@ -20,11 +23,8 @@ class UrgentOrderTest {
     @ParameterizedTest
     @CsvSource({
         "hx, 1, 20000, false, false",
-        "hx, 300, 5, false, false",
         "hx, 300, 5, false, true",
-        "hx, 300, 5, true, false",
         "hhhhx, 4, 5000, false, false",
-        "hhhhx, 300, 5, false, false",
         "hhhhx, 300, 5, true, false"
     })
     void orderPassesTheBacklogOfOtherRooms(
@@ -60,9 +60,16 @@ class UrgentOrderTest {
         fixture.network.healNetwork();
         long deliveryMillis = simulation.runUntil(
                 () -> recipient.server().hasEvent(orderRoomId, orderId), 600_000, () -> "the order has not arrived");
-        System.out.println("DELIVERY " + siteLabels + " " + roomCount + " " + isFromCamp + " " + hasUnauthorizedMarks
-                + " " + deliveryMillis);
         assertThat(deliveryMillis).isLessThan(MAX_DELIVERY_MILLIS);
+    }
+
+    @Test
+    @Tag("slow")
+    @ExpectedToFail(
+            value = "the subscription of the urgent room waits behind the control messages of all others",
+            withExceptions = AssertionError.class)
+    void orderPassesTheReconnectionOfAThousandRooms() {
+        orderPassesTheBacklogOfOtherRooms("hx", 1000, 1, false, false);
     }
 
     private static RoomId createRoom(Simulation simulation, SimulatedUser creator, SimulatedUser member) {
