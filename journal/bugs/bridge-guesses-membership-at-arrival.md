@@ -7,3 +7,5 @@
 - **Tests.** `ApplicationServiceTest.serviceGetsNoEventOfAThirdSideAfterAMergeHasCanceledTheJoin`, `laggingServiceGetsTheMessagesThatFollowAnInviteWhichLostItsMerge`.
 - **Cost.** 8 bytes for each power event of a bridged room. A lagging bridge whose join is dropped misses what arrived after a concurrent power event that was not the cause.
 - **Open (CLIENT-62).** "Arrived before" is the order of this disk's log. A wipe, a restore or a rebuild returns the room in a peer's order, so a bridge gets messages that were withheld after a concurrent ban, or a lagging one misses those that preceded a concurrent kick. The second case is a cost of the previous fix. The remedy is a replicated row with the chains' heads at each removal, as `AliasRanges` has for aliases. That is a new table, and was not tried. `restoreGivesAServiceNoEventThatArrivedAfterTheBanOfItsUser` is expected to fail.
+
+Release 0.6.0 [stores the membership](../bridge-periods.md), which closed the open cases.

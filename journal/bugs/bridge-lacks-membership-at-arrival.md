@@ -5,3 +5,5 @@
 - **Cause.** The resolved membership at an event's arrival is not stored. For an event that is concurrent with an earlier removal, `EventSelector` follows what the user can read now.
 - **Open.** Both histories have a removal that lost its merge, then a message, then a concurrent removal. A rule on member events alone that withholds the first message, or delivers the second, widens the other fault. The remedy is the replicated row that CLIENT-62 needs, written at each change of the resolved membership. That is a new table, and was not tried.
 - **Tests.** `ApplicationServiceTest.secondRemovalGivesAServiceNoEventThatArrivesAfterTheFirst` and `laggingServiceGetsTheMessagesBetweenACanceledBanAndAConcurrentKick` are expected to fail.
+
+Release 0.6.0 [stores the membership](../bridge-periods.md), which closed the open cases.

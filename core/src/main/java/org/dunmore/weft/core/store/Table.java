@@ -11,7 +11,7 @@ public enum Table {
     // Server: 0x01-0x0F
     FORMAT_VERSION(0x01, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     DATA_OWNER(0x02, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
-    /** The markers of the scans for the redactions (empty key) and the replacements (1) that an earlier release stored. */
+    /** The markers of the scans for the redactions (empty key), replacements (1) and reports (2) that an earlier release stored. */
     EARLIER_REDACTIONS_QUEUED(0x0E, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     PURGE_SCHEDULE(0x0F, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     DATA_LOSS(0x03, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
@@ -102,6 +102,7 @@ public enum Table {
     RUNNING_TIME(0xB8, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     ERASURE_REQUEST_TIMERS(0xB9, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     PROOF_CURSORS(0xBA, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
+    REPORTED_REDACTIONS(0x7E, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.LISTENER),
     CITATION_BACKFILL(0xBB, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     REPLICATED_EXPIRIES(0xBD, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.LISTENER),
     UNERASED_EDITS(0xBE, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
@@ -120,6 +121,7 @@ public enum Table {
     ALIASES(0x59, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ROOM_ALIASES(0x5A, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     SERVICE_ALIAS_CHANGES(0x7C, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
+    SERVICE_MEMBER_CHANGES(0x7D, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     PUBLISHED_ROOMS(0x5B, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     FILTERS(0x5C, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ACCOUNT_DATA(0x5D, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),

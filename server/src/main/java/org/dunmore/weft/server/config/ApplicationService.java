@@ -24,6 +24,10 @@ public record ApplicationService(
         Namespace rooms) {
     /** The identifiers whose start matches one of {@code patterns}. Those include {@code exclusivePatterns}. */
     public record Namespace(List<Pattern> patterns, List<Pattern> exclusivePatterns) {
+        public boolean containsAnyId(List<String> ids) {
+            return ids.stream().anyMatch(this::containsId);
+        }
+
         public boolean containsId(String identifier) {
             return matchesAny(patterns, identifier);
         }

@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class ApplicationServiceTest {
@@ -654,9 +653,6 @@ class ApplicationServiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the membership at an event's arrival is not stored, and the kick does not follow the message",
-            withExceptions = AssertionError.class)
     void laggingServiceGetsTheMessagesBetweenACanceledBanAndAConcurrentKick() throws InterruptedException {
         ApiFixture thirdServer = new ApiFixture("c.test");
         User dee = thirdServer.registerUser("dee");
@@ -675,9 +671,6 @@ class ApplicationServiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the service gets what its user can read, which is the past of the ban that wins the merge",
-            withExceptions = AssertionError.class)
     void secondRemovalGivesAServiceNoEventThatArrivesAfterTheFirst() throws InterruptedException {
         User moderator = joinLocalModerator();
         takeTextsUntil(amal, "split");
@@ -694,9 +687,6 @@ class ApplicationServiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the order of arrival is that of the log that has returned",
-            withExceptions = AssertionError.class)
     void restoreGivesAServiceNoEventThatArrivedAfterTheBanOfItsUser() throws InterruptedException {
         joinRemoteUser();
         registerUser("sms_2").assertOk();
@@ -716,6 +706,32 @@ class ApplicationServiceTest {
         restored.pullFrom(remoteServer, roomId);
 
         assertThat(takeTextsUntil("healed")).doesNotContain("after the ban");
+    }
+
+    @Test
+    void laggingServiceGetsAMessageThatArrivedBeforeAConcurrentKickAfterARestore() throws InterruptedException {
+        var _ = joinLocalModerator();
+        takeTextsUntil(amal, "split");
+        ApiFixture restored = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, server.store)))
+                .join();
+        openTransaction(amal, "before the kick");
+        changeServiceMembership(cy, "kick");
+        cy.sendText(roomId, "after the kick").assertOk();
+        server.pullFrom(remoteServer, roomId);
+        joinSecondServiceUser();
+        amal.sendText(roomId, "last").assertOk();
+        remoteServer.pullFrom(server, roomId);
+        ApiFixture.runOnLoop(() -> {
+            server.storageAvailable = false;
+            server.addReplacedLog(server.store, restored.store);
+        });
+
+        registerService(restored, "sms");
+        restored.pullFrom(remoteServer, roomId);
+        serviceStatus = 200;
+
+        assertThat(takeTextsUntil("last")).contains("before the kick").doesNotContain("after the kick");
     }
 
     @Test

@@ -46,19 +46,23 @@ public final class ServiceAliases {
 
     /** Call it before the {@code aliases} of {@code room} change. */
     public void adoptAliases(Room room, List<String> aliases) {
-        streamRanges().filter(ranges -> ranges.matchesAny(aliases)).forEach(ranges -> ranges.adoptAlias(room));
+        // An alias without a change covers the whole room: that of a new room, of a replacement, or of an earlier
+        // release.
+        streamServices(aliases)
+                .forEach(service -> FollowedPeriods.forAliases(context, service).followFromStart(room));
     }
 
     /** Call it when a request has added or deleted {@code alias}, with the remaining {@code aliases} of {@code room}. */
     public void recordChange(Room room, String alias, List<String> aliases) {
-        streamRanges()
-                .filter(ranges -> ranges.matchesAny(List.of(alias)))
-                .forEach(ranges -> ranges.setFollowed(room, ranges.matchesAny(aliases)));
+        streamServices(List.of(alias))
+                .forEach(service -> FollowedPeriods.forAliases(context, service)
+                        .setFollowed(room, service.aliases().containsAnyId(aliases)));
     }
 
-    private Stream<AliasRanges> streamRanges() {
+    /** Returns the services whose namespace has any of {@code aliases}. */
+    private Stream<ApplicationService> streamServices(List<String> aliases) {
         return context.config().client().applicationServices().stream()
-                .map(service -> new AliasRanges(context, service));
+                .filter(service -> service.aliases().containsAnyId(aliases));
     }
 
     /** Completes when the services whose namespace has the unknown {@code alias} have answered, and fails if one has not. */

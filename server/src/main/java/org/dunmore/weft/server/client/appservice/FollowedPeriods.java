@@ -6,9 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Chains;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -23,14 +24,19 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The periods in which each room had an alias in one service's namespace. A row names the heads of the room's chains at the start or end of a
- * period, so it returns from the server log with the alias, and is valid in any copy of the room.
+ * The periods in which one service followed each room for one reason: an alias in its namespace, or a joined user. A row
+ * names the heads of the room's chains at the start or end of a period, so it returns from the server log, and is valid in
+ * any copy of the room.
  */
-final class AliasRanges {
+final class FollowedPeriods {
     /** The oldest change beyond these is dropped, and the events before the first remaining one are in no period. */
     private static final int MAX_CHANGE_COUNT = 128;
 
     private static final int MAX_HEAD_COUNT = 64;
+
+    /** Bounds the search for the heads at an earlier position. It exceeds the length of a pack. */
+    private static final int MAX_SCANNED_EVENT_COUNT = 16_384;
+
     private static final String INDEX = "index";
     private static final String FOLLOWED = "followed";
     private static final String HEADS = "heads";
@@ -38,13 +44,17 @@ final class AliasRanges {
     private final ReplicatedTable changes;
     private final ApplicationService service;
 
-    AliasRanges(ServerContext context, ApplicationService service) {
-        changes = new ReplicatedTable(context, Table.SERVICE_ALIAS_CHANGES);
+    private FollowedPeriods(ReplicatedTable changes, ApplicationService service) {
+        this.changes = changes;
         this.service = service;
     }
 
-    boolean matchesAny(List<String> aliases) {
-        return aliases.stream().anyMatch(service.aliases()::containsId);
+    static FollowedPeriods forAliases(ServerContext context, ApplicationService service) {
+        return new FollowedPeriods(new ReplicatedTable(context, Table.SERVICE_ALIAS_CHANGES), service);
+    }
+
+    static FollowedPeriods forUsers(ServerContext context, ApplicationService service) {
+        return new FollowedPeriods(new ReplicatedTable(context, Table.SERVICE_MEMBER_CHANGES), service);
     }
 
     boolean hasChanges(Room room) {
@@ -57,8 +67,15 @@ final class AliasRanges {
         return !rows.isEmpty() && rows.getLast().path(FOLLOWED).asBoolean();
     }
 
-    /** An alias without a change covers the whole room: that of a new room, of a replacement, or of an earlier release. */
-    void adoptAlias(Room room) {
+    /** Returns whether each event of {@code room} from {@code position} on is in its open period. */
+    boolean isOpenFrom(Room room, int position) {
+        return isOpen(room)
+                && Change.fromJson(room, listChanges(room).getLast()).headPositions.stream()
+                        .allMatch(head -> head <= position);
+    }
+
+    /** Starts a period that has the whole room, unless {@code room} has a change. */
+    void followFromStart(Room room) {
         if (!hasChanges(room)) {
             addChange(room, JsonFields.createObject().put(FOLLOWED, true));
         }
@@ -66,36 +83,72 @@ final class AliasRanges {
 
     /** Starts or ends a period after the events that {@code room} has now. */
     void setFollowed(Room room, boolean isFollowed) {
-        if (isFollowed == isOpen(room)) {
-            return;
+        setFollowed(room, isFollowed, room.getLength() - 1);
+    }
+
+    /** Starts or ends a period after the events of the log up to {@code lastPosition}. */
+    void setFollowed(Room room, boolean isFollowed, int lastPosition) {
+        if (isFollowed != isOpen(room)) {
+            addChange(room, isFollowed, streamHeads(room, lastPosition));
         }
+    }
+
+    /** Starts or ends a period after {@code event} and its ancestors. */
+    void setFollowedAfter(Room room, boolean isFollowed, StoredEvent event) {
+        if (isFollowed != isOpen(room)) {
+            addChange(room, isFollowed, Stream.of(event));
+        }
+    }
+
+    private void addChange(Room room, boolean isFollowed, Stream<StoredEvent> headEvents) {
         ObjectNode row = JsonFields.createObject().put(FOLLOWED, isFollowed);
         ArrayNode heads = row.putArray(HEADS);
-        Chains chains = room.getChains();
-        IntStream.range(0, chains.getBranchCount())
-                .mapToObj(chains::getBranch)
-                .sorted(Comparator.comparing(Branch::isTip)
-                        .thenComparingInt(Branch::getHeadPosition)
-                        .reversed())
-                .limit(MAX_HEAD_COUNT)
-                .map(branch -> room.getEvent(branch.getHeadPosition()))
-                .forEach(head -> heads.addObject()
-                        .put("event_id", head.getId().toString())
-                        .put("origin", getOriginName(room, head))
-                        .put("timestamp", head.getTimestamp()));
+        headEvents.forEach(head -> heads.addObject()
+                .put("event_id", head.getId().toString())
+                .put("origin", getOriginName(room, head))
+                .put("timestamp", head.getTimestamp()));
         addChange(room, row);
     }
 
     /** Returns the test for the events in a period, which is valid until the next append. */
     Predicate<StoredEvent> createTest(RoomView view) {
-        List<Change> newestFirst = listChanges(view.getRoom()).reversed().stream()
-                .map(row -> Change.fromJson(view.getRoom(), row))
-                .toList();
+        List<Change> newestFirst = parseChanges(view.getRoom()).reversed();
         return event -> newestFirst.stream()
                 .filter(change -> !change.followsEvent(view, event))
                 .findFirst()
                 .map(Change::isFollowed)
                 .orElse(false);
+    }
+
+    /** Returns whether {@code event} had arrived when any change was recorded. */
+    boolean precedesChange(RoomView view, StoredEvent event) {
+        return parseChanges(view.getRoom()).reversed().stream().anyMatch(change -> change.followsEvent(view, event));
+    }
+
+    /** Returns the last event of each branch up to {@code lastPosition}. Beyond the limit, it prefers tips and later events. */
+    private static Stream<StoredEvent> streamHeads(Room room, int lastPosition) {
+        Chains chains = room.getChains();
+        IntStream citedPositions = IntStream.range(lastPosition + 1, room.getLength())
+                .limit(MAX_SCANNED_EVENT_COUNT)
+                .flatMap(later -> IntStream.of(room.getEvent(later).getParentPositions()));
+        IntStream headPositions = IntStream.range(0, chains.getBranchCount())
+                .map(index -> chains.getBranch(index).getHeadPosition());
+        Map<Integer, Integer> positionsByBranch = Stream.of(IntStream.of(lastPosition), citedPositions, headPositions)
+                .flatMap(IntStream::boxed)
+                .filter(position -> position <= lastPosition)
+                .collect(Collectors.toMap(
+                        position -> room.getEvent(position).getBranchIndex(), position -> position, Math::max));
+        return positionsByBranch.entrySet().stream()
+                .sorted(Comparator.comparing((Map.Entry<Integer, Integer> entry) ->
+                                chains.getBranch(entry.getKey()).isTip())
+                        .thenComparingInt(Map.Entry::getValue)
+                        .reversed())
+                .limit(MAX_HEAD_COUNT)
+                .map(entry -> room.getEvent(entry.getValue()));
+    }
+
+    private List<Change> parseChanges(Room room) {
+        return listChanges(room).stream().map(row -> Change.fromJson(room, row)).toList();
     }
 
     /** @param lostTimestampsByOrigin the timestamp of each head that the room lacks, which its origin's earlier events do not exceed */
@@ -139,7 +192,7 @@ final class AliasRanges {
 
     private List<ObjectNode> listChanges(Room room) {
         return changes.listLocal(service.id(), room.getId().toString()).stream()
-                .sorted(Comparator.comparingInt(AliasRanges::getIndex))
+                .sorted(Comparator.comparingInt(FollowedPeriods::getIndex))
                 .toList();
     }
 
