@@ -12,3 +12,5 @@
 - **Test.** `DepartedRedactionTest`.
 - **Cost.** A pull subject and feature, and a bundle record. Each departed server that holds a target adds an event of about 250 bytes and 11 more for each target, and its timer for deleting the forgotten room starts again.
   A hostile moderator's server with a departed accomplice can hide texts on members until the room's next event; it could redact them anyway.
+
+Release 0.6.0 replaced the report events with rows ([why](../reported-redactions.md)).

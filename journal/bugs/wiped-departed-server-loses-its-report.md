@@ -8,3 +8,5 @@
 - **Test.** `DepartedReportLossTest`, with `ReadRightsChecker`: a leave, a ban and a concurrent ban, each with three reports and three losses. It replaces `DepartedRedactionTest.wipedServerGetsItsReportBack`, whose servers had no server logs.
 - **Cost.** Chunks in the server log for each such room, until the server joins again or deletes the room. No format changes.
 - **Limits.** A reachable replica of the server log must hold the tail. There is none for over 1,024 events, or before a member has confirmed the removal, which takes 30 s after an own leave. `reportReturnsAfterMoreConcurrentEventsThanATailHolds` has 1,100 events, and is expected to fail.
+
+Release 0.6.0 replaced the report events with rows of the server log ([why](../reported-redactions.md)), which removed these limits.

@@ -87,6 +87,7 @@ class ArchitectureTest {
                 Table.REPLICATED_EXPIRIES,
                 Table.OWN_RECEIPTS,
                 Table.REISSUED_EVENTS,
+                Table.REPORTED_REDACTIONS,
                 Table.REPLACED_RECOVERY_KEYS,
                 Table.ROOM_CHUNKS,
                 Table.ROOM_TOMBSTONES,

@@ -107,6 +107,11 @@ public final class Room {
                 || (awaitsOwnEvents() && Identifiers.isUserOfServer(userId, registry.getServerName()));
     }
 
+    /** Returns whether a user of this server is joined. */
+    public boolean hasLocalMember() {
+        return getServers().isJoined(registry.getServerName());
+    }
+
     /** Returns whether this copy has had a {@link RoomTombstone} since the start, so that own events return without any loss. */
     public boolean replacesDeletedCopy() {
         return replacesDeletedCopy;

@@ -337,7 +337,12 @@ public final class Eraser {
         }
         if (effect != Redactions.Effect.APPLIED) {
             requests.cancelRequest(room, redaction.getPosition(), target);
-            return effect == Redactions.Effect.INVALID ? null : ProofPublisher.Request.createSuspended(target);
+            // A contested redaction that takes effect stays queued, because RedactionAnnouncer reports the entries.
+            return effect == Redactions.Effect.INVALID
+                            && views.apply(room).getRedactions().computeEffect(redaction, target)
+                                    != Redactions.Effect.APPLIED
+                    ? null
+                    : ProofPublisher.Request.createSuspended(target);
         }
         long delayMillis = Redactions.isByAuthor(redaction, target) ? 0 : quarantineMillis;
         if (!ownTarget) {

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.Replacement;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -63,9 +64,10 @@ final class RedactionAnnouncer {
 
     void startAnnouncing() {
         context.rooms().addDeletionListener(reviews::remove);
-        context.rooms()
-                .addTypeListener(
-                        EventTypes.REDACTION, (room, _) -> getReview(room).scheduleReview());
+        context.rooms().addTypeListener(EventTypes.REDACTION, (room, event) -> {
+            getReview(room).hasOwnRedaction |= Identifiers.isUserOfServer(event.getSender(), context.getServerName());
+            getReview(room).scheduleReview();
+        });
         context.rooms().addTypeListener(EventTypes.ERASURE, (room, event) -> {
             if (!Replacement.parseBody(event.getBody()).isEmpty()) {
                 getReview(room).scheduleReview();
@@ -120,6 +122,10 @@ final class RedactionAnnouncer {
         private int frontier;
         private int nextPosition;
         private boolean isReading;
+
+        /** Whether a user of this server has redacted in this run. It then notifies each departed server. */
+        private boolean hasOwnRedaction;
+
         private IntSet announcedPositions = IntSet.of();
         private IntSet readPositions = IntSet.of();
         private int[] changedPositions = {};
@@ -149,8 +155,9 @@ final class RedactionAnnouncer {
             Stream.concat(
                             subscriberNames.stream(),
                             proofAnnouncer.listDepartedNames(room).stream()
-                                    .filter(name -> topLevelServers.includedServerAtRemoval(
-                                            room, context.getServerName(), name)))
+                                    .filter(name -> hasOwnRedaction
+                                            || topLevelServers.includedServerAtRemoval(
+                                                    room, context.getServerName(), name)))
                     .distinct()
                     .forEach(recipientNames::add);
             if (!recipientNames.isEmpty()) {

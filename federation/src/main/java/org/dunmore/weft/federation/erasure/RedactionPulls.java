@@ -1,30 +1,25 @@
 package org.dunmore.weft.federation.erasure;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
-import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.event.RedactionReport;
-import org.dunmore.weft.core.event.RedactionReport.Statement;
-import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.ReportedRedactions;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
@@ -32,18 +27,18 @@ import org.dunmore.weft.federation.pull.PullTarget;
 import org.dunmore.weft.federation.pull.PullTopic;
 import org.dunmore.weft.federation.pull.Pulls;
 import org.dunmore.weft.federation.runtime.NodeContext;
-import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.PullStep;
 import org.dunmore.weft.federation.wire.Message.PullSubject;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the {@link TopLevelServers} of a room that this server has left which of its events are redacted, and writes each answer
- * with news as a {@link RedactionReport}. It also answers such pulls.
+ * Asks members of a room that this server has left which of its events are redacted, and stores their answers as
+ * {@link ReportedRedactions}. It also answers such pulls.
  */
 final class RedactionPulls implements PullTopic {
-    /** Further top-level servers are asked only after their notices, or about their earlier reports. */
-    private static final int MAX_SOURCE_COUNT = 3;
+    // Further members are asked only after their notices, or about their earlier reports.
+    private static final int MAX_TOP_LEVEL_SOURCE_COUNT = 3;
+    private static final int MAX_OTHER_SOURCE_COUNT = 2;
 
     private static final int MAX_HIDDEN_COUNT = 4096;
     private static final int PAGE_LENGTH = 512;
@@ -56,15 +51,14 @@ final class RedactionPulls implements PullTopic {
     /** A word takes 8 bytes, a look-up in the ID index and the evaluation of its redactions. */
     private static final int COST_PER_REQUEST_BYTE = 4;
 
-    /** A source can make this server write at most one event in this time. */
-    private static final long WRITE_INTERVAL_MILLIS = 1000;
+    private static final long RETRY_MILLIS = 5000;
 
     private static final byte[] NO_ANSWER = {};
 
     /**
      * The payload of a request.
      *
-     * @param citationHash that of the event which the requester would write
+     * @param citationHash that of the event which a requester of release 0.5.0 would write; otherwise zero
      * @param hiddenWords the events that the source's reports hide
      * @param cursor the position of a redaction in the source's log, or 0
      */
@@ -78,8 +72,8 @@ final class RedactionPulls implements PullTopic {
         }
 
         byte[] encodePayload() {
-            ByteWriter out = RedactionReport.writeWords(headWords, new ByteWriter());
-            return RedactionReport.writeWords(hiddenWords, out.writeBytes(citationHash))
+            ByteWriter out = RedactionStatement.writeWords(headWords, new ByteWriter());
+            return RedactionStatement.writeWords(hiddenWords, out.writeBytes(citationHash))
                     .writeVarint(cursor)
                     .toByteArray();
         }
@@ -89,12 +83,9 @@ final class RedactionPulls implements PullTopic {
     private static final class Progress {
         int cursor;
         int pageCount;
-        long nextWriteMillis = Scheduler.DISTANT_PAST;
 
         /** Whether a notice came after the first page, so that the earlier pages may be outdated. */
         boolean needsRepetition;
-
-        boolean isPostponed;
     }
 
     private final NodeContext context;
@@ -125,14 +116,23 @@ final class RedactionPulls implements PullTopic {
 
     void startPulling() {
         pulls.addTopic(PullSubject.REDACTIONS, this);
-        context.rooms()
-                .addDeletionListener(room -> progressBySource
-                        .keySet()
-                        .removeIf(source -> source.roomId().equals(room.getId())));
+        context.rooms().addDeletionListener(room -> {
+            progressBySource.keySet().removeIf(source -> source.roomId().equals(room.getId()));
+            context.store()
+                    .listKeys(ReportedRedactions.startKey(room.getId()).toByteArray())
+                    .forEach(context.store()::delete);
+        });
+        context.store().addListener(Table.REPORTED_REDACTIONS, key -> {
+            Room room = context.rooms().findRoom(RoomId.read(new ByteReader(key, 1, key.length)));
+            if (room != null) {
+                getReports(room).loadRow(key);
+            }
+        });
+        ReportMigration.readStatements(context, this::applyStatement);
         announcer.startAnnouncing();
     }
 
-    /** Pulls for {@code room}, whose new events may have ended the reports. */
+    /** Pulls for {@code room}, whose new events may be the targets of redactions. */
     void requestPulls(Room room) {
         selectSources(room).forEach(this::requestPull);
     }
@@ -167,14 +167,14 @@ final class RedactionPulls implements PullTopic {
         if (room == null) {
             return null;
         }
-        List<Long> hiddenWords = getReports(room)
-                .streamWords(source.serverName())
-                .filter(word -> isUnerased(room, word))
+        List<Long> hiddenWords = getReports(room).getSourceNamesByWord().entrySet().stream()
+                .filter(entry -> entry.getValue().equals(source.serverName()))
+                .map(Map.Entry::getKey)
                 .limit(MAX_HIDDEN_COUNT)
                 .toList();
         return new Request(
                         ProofPullRequest.listHeadWords(room),
-                        hashCitations(room),
+                        new byte[Sha256.BYTES],
                         hiddenWords,
                         getProgress(source).cursor)
                 .encodePayload();
@@ -187,8 +187,8 @@ final class RedactionPulls implements PullTopic {
 
     @Override
     public List<byte[]> answerBundleRequest(PullTarget requester, ByteReader request) {
-        // A statement is valid for one event, so a bundle has one page.
-        return Stream.ofNullable(createAnswer(requester, Request.read(request), RedactionReport.MAX_WORD_COUNT))
+        // Release 0.5.0 takes a statement for one event, so a bundle has one page.
+        return Stream.ofNullable(createAnswer(requester, Request.read(request), RedactionStatement.MAX_WORD_COUNT))
                 .toList();
     }
 
@@ -198,13 +198,18 @@ final class RedactionPulls implements PullTopic {
         if (room == null || answer.getRemaining() == 0) {
             return false;
         }
-        Statement statement = Statement.read(answer);
-        byte[] citationHash = answer.readBytes(Sha256.BYTES);
+        RedactionStatement statement = RedactionStatement.read(answer);
+        var _ = answer.readBytes(Sha256.BYTES);
         int nextCursor = answer.readVarint();
-        Progress progress = getProgress(source);
-        if (hasNews(room, source, statement) && !writeReport(room, source, statement, citationHash)) {
+        if (!storageAvailable.getAsBoolean()) {
+            context.scheduler().scheduleAction(context.scheduler().getNow() + RETRY_MILLIS, () -> requestPull(source));
             return false;
         }
+        if (applyStatement(source, statement)) {
+            // Another member may still hold an effective redaction of a restored event.
+            context.scheduler().scheduleAction(context.scheduler().getNow() + RETRY_MILLIS, () -> requestPulls(room));
+        }
+        Progress progress = getProgress(source);
         boolean hasNextPage = nextCursor > 0 && ++progress.pageCount < MAX_PAGE_COUNT;
         boolean continues = hasNextPage || progress.needsRepetition;
         progress.cursor = hasNextPage ? nextCursor : 0;
@@ -248,80 +253,38 @@ final class RedactionPulls implements PullTopic {
                                         .redaction()
                                 == null)
                 .map(event -> event.getId().getLeadingWord())
-                .limit(RedactionReport.MAX_WORD_COUNT)
+                .limit(RedactionStatement.MAX_WORD_COUNT)
                 .toList();
-        return Statement.signStatement(context.identity(), request.citationHash, redactedWords, restoredWords)
-                .write(new ByteWriter())
+        return new RedactionStatement(redactedWords, restoredWords)
+                .writeSigned(context.identity(), request.citationHash, new ByteWriter())
                 .writeBytes(request.citationHash)
                 .writeVarint(page.nextPosition())
                 .toByteArray();
     }
 
-    private boolean hasNews(Room room, PullTarget source, Statement statement) {
+    /** Returns whether {@code statement} has restored an event. Only the source of a report can withdraw it. */
+    private boolean applyStatement(PullTarget source, RedactionStatement statement) {
+        Room room = requireNonNull(context.rooms().findRoom(source.roomId()));
         ReportedRedactions reports = getReports(room);
-        Set<Long> restoredWords = new HashSet<>(statement.restoredWords());
-        return statement.redactedWords().stream()
-                        .anyMatch(word -> !reports.containsWord(word) && isUnerased(room, word))
-                || reports.streamWords(source.serverName()).anyMatch(restoredWords::contains);
-    }
-
-    /** Returns false if the report cannot be written now. It then asks {@code source} again later. */
-    private boolean writeReport(Room room, PullTarget source, Statement statement, byte[] citationHash) {
-        Progress progress = getProgress(source);
-        long now = context.scheduler().getNow();
-        CompletableFuture<Void> permit = gateway.prepareSend(room.getId());
-        if (!permit.isDone()
-                || now < progress.nextWriteMillis
-                || !storageAvailable.getAsBoolean()
-                || !Arrays.equals(citationHash, hashCitations(room))) {
-            if (!progress.isPostponed) {
-                progress.isPostponed = true;
-                var _ = permit.whenComplete((_, _) -> context.scheduler()
-                        .scheduleAction(context.scheduler().getNow() + WRITE_INTERVAL_MILLIS, () -> {
-                            progress.isPostponed = false;
-                            pulls.requestPull(PullSubject.REDACTIONS, source);
-                        }));
-            }
-            return false;
+        Map<Long, String> sourceNamesByWord = reports.getSourceNamesByWord();
+        List<Long> restoredWords = statement.restoredWords().stream()
+                .filter(word -> source.serverName().equals(sourceNamesByWord.get(word)))
+                .filter(word -> !statement.redactedWords().contains(word))
+                .toList();
+        restoredWords.forEach(word -> reports.removeWord(context.store(), word));
+        List<Long> newWords = statement.redactedWords().stream()
+                .filter(word -> !sourceNamesByWord.containsKey(word)
+                        && streamEvents(room, List.of(word)).anyMatch(event -> event.getErasure() == null))
+                .toList();
+        if (sourceNamesByWord.size() + newWords.size() > ReportedRedactions.MAX_COUNT) {
+            streamEvents(room, List.copyOf(sourceNamesByWord.keySet()))
+                    .filter(event -> event.getErasure() != null)
+                    .forEach(event ->
+                            reports.removeWord(context.store(), event.getId().getLeadingWord()));
         }
-        RedactionReport report = createReport(room, source.serverName(), statement, citationHash);
-        if (report != null) {
-            progress.nextWriteMillis = now + WRITE_INTERVAL_MILLIS;
-            context.rooms().authorErasure(room, report.createBody());
-            context.scheduler().runAfterSync(() -> {});
-        }
-        return true;
-    }
-
-    /** Returns null unless a key with which {@code signerName} has written in {@code room} has signed {@code statement}. */
-    private static @Nullable RedactionReport createReport(
-            Room room, String signerName, Statement statement, byte[] citationHash) {
-        RoomState state = room.getCurrentState();
-        List<String> moderatorIds = new ArrayList<>();
-        state.forEach(event -> {
-            if (event.getMembership() == Membership.JOIN
-                    && Identifiers.isUserOfServer(event.getStateKey(), signerName)
-                    && ReportedRedactions.isModerator(state, event.getStateKey())) {
-                moderatorIds.add(event.getStateKey());
-            }
-        });
-        return room.getChains().getOrigins().stream()
-                .filter(origin -> !moderatorIds.isEmpty()
-                        && origin.getCertificate().name().equals(signerName)
-                        && statement.isSignedBy(origin.getCertificate().key(), citationHash))
-                .map(origin -> new RedactionReport(
-                        moderatorIds.getFirst(), origin.getLatestBranch().getHeadId(), statement))
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** Hashes what the next event of this server cites. */
-    private byte[] hashCitations(Room room) {
-        return RedactionReport.hashCitations(
-                room.getId(),
-                Stream.concat(
-                        room.getTipIds().stream(),
-                        Stream.ofNullable(context.rooms().findOwnBranch(room)).map(Branch::getHeadId)));
+        newWords.forEach(word -> reports.addWord(context.store(), word, source.serverName()));
+        context.scheduler().runAfterSync(() -> {});
+        return !restoredWords.isEmpty();
     }
 
     private void requestPull(PullTarget source) {
@@ -333,32 +296,42 @@ final class RedactionPulls implements PullTopic {
     }
 
     private Stream<PullTarget> selectSources(Room room) {
-        if (!needsReports(room)) {
+        if (room.isDeleted() || !needsReports(room)) {
             return Stream.of();
         }
-        List<String> names =
-                topLevelServers.getServerNames(room).stream().sorted().toList();
-        int startIndex = names.size() > MAX_SOURCE_COUNT ? context.scheduler().drawRandom(names.size()) : 0;
-        return IntStream.range(0, names.size())
-                .filter(index -> Math.floorMod(index - startIndex, names.size()) < MAX_SOURCE_COUNT
-                        || getReports(room)
-                                .streamWords(names.get(index))
-                                .findAny()
-                                .isPresent())
-                .mapToObj(index -> new PullTarget(room.getId(), names.get(index)));
+        Set<String> topLevelNames = topLevelServers.getServerNames(room);
+        Stream<String> otherNames =
+                room.getServers().getJoinedServers().stream().filter(name -> !topLevelNames.contains(name));
+        return Stream.of(
+                        drawNames(topLevelNames.stream(), MAX_TOP_LEVEL_SOURCE_COUNT),
+                        drawNames(otherNames, MAX_OTHER_SOURCE_COUNT),
+                        getReports(room).getSourceNamesByWord().values().stream())
+                .flatMap(names -> names)
+                .distinct()
+                .map(name -> new PullTarget(room.getId(), name));
     }
 
-    /** A server without a chain has no former member, and one that lacks its own events would fork its chain. */
+    private Stream<String> drawNames(Stream<String> names, int maxCount) {
+        List<String> sortedNames = names.sorted().toList();
+        int startIndex = sortedNames.size() > maxCount ? context.scheduler().drawRandom(sortedNames.size()) : 0;
+        return IntStream.range(0, Math.min(maxCount, sortedNames.size()))
+                .mapToObj(index -> sortedNames.get((startIndex + index) % sortedNames.size()));
+    }
+
+    /** A server without a chain has no former member. */
     private boolean needsReports(Room room) {
-        return !room.getServers().isJoined(context.getServerName())
-                && context.rooms().findOwnOrigin(room) != null
-                && !room.awaitsOwnEvents();
+        return !room.hasLocalMember()
+                && room.getChains().getOrigins().stream()
+                        .anyMatch(origin -> origin.getCertificate().name().equals(context.getServerName()));
     }
 
-    /** Returns the room if this server writes the statements of {@code source} for it. */
+    /** Returns the room if this server believes the statements of {@code source} for it. */
     private @Nullable Room findPulledRoom(PullTarget source) {
         Room room = context.rooms().findRoom(source.roomId());
-        return room != null && needsReports(room) && topLevelServers.includesServer(room, source.serverName())
+        return room != null
+                        && needsReports(room)
+                        && (room.getServers().isJoined(source.serverName())
+                                || getReports(room).getSourceNamesByWord().containsValue(source.serverName()))
                 ? room
                 : null;
     }
@@ -369,10 +342,6 @@ final class RedactionPulls implements PullTopic {
 
     private ReportedRedactions getReports(Room room) {
         return views.apply(room).getReportedRedactions();
-    }
-
-    private static boolean isUnerased(Room room, long word) {
-        return streamEvents(room, List.of(word)).anyMatch(event -> event.getErasure() == null);
     }
 
     private static Stream<StoredEvent> streamEvents(Room room, List<Long> words) {

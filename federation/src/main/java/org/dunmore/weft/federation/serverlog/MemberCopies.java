@@ -129,7 +129,7 @@ final class MemberCopies {
 
     /**
      * Returns the start of the events that members will not return, although they hold this server's removal: they serve only
-     * its past. It is the room's length unless this server has since written a merge or erasure event, such as a report.
+     * its past. It is the room's length unless this server has since written a merge or erasure event.
      */
     int findUnreturnableStart(Room room) {
         int ownPosition = findLastOwnPosition(room);

@@ -58,6 +58,11 @@ final class ErasureChecker {
         erasedIds.add(eventId);
     }
 
+    /** Returns whether any server has stored a redaction of {@code targetId}. */
+    boolean hasRedaction(EventId targetId) {
+        return redactionsByTarget.containsKey(targetId);
+    }
+
     void checkHiddenTexts(SimulatedServer server, Room room) {
         RoomView view = server.getProcess().getView(room);
         for (EventId targetId : redactionsByTarget.keySet()) {

@@ -338,19 +338,26 @@ final class PromiseChecker {
 
     /**
      * A proof in a pack erases an event before the erasure event arrives, which a removed server may not read. That is no
-     * difference in history only while the proof is queued for an erasure event of this server, and no stored report hides the event anyway.
+     * difference in history only while the proof is queued for an erasure event of this server. A server without a
+     * joined user also hides an event that a member has reported as redacted.
      */
-    private static boolean isRedactedByStoredEvent(ServerProcess process, Room room, ShownEvent shown) {
+    private boolean isRedactedByStoredEvent(ServerProcess process, Room room, ShownEvent shown) {
         StoredEvent event = shown.event();
         StoredEvent redaction = shown.redaction();
         if (redaction == null || redaction.getPosition() != event.getPosition()) {
             return redaction != null;
         }
+        if (event.getErasure() == null
+                && process.getView(room).getReportedRedactions().hidesEvent(event)) {
+            requirePromise(
+                    !room.hasLocalMember() && erasures.hasRedaction(event.getId()),
+                    "P6: %s hides %s for a report, although it is joined or no redaction exists",
+                    process.getServer(),
+                    event.getId());
+            return false;
+        }
         byte[] key = Table.UNPUBLISHED_PROOFS.createKey(room.getNumber(), event.getOriginIndex(), event.getPosition());
-        return process.disk.get(key) == null
-                || process.getView(room)
-                        .getReportedRedactions()
-                        .containsWord(event.getId().getLeadingWord());
+        return process.disk.get(key) == null;
     }
 
     /** P3: no fault gets a user of an honest server sealed automatically, even if the seal hides nothing or is lifted. */

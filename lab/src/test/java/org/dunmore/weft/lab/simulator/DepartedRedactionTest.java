@@ -6,9 +6,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.RedactionReport;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,7 +76,7 @@ class DepartedRedactionTest {
     }
 
     @Test
-    void departedServerWritesOneEventForARedaction() {
+    void departedServerWritesNoEventForARedaction() {
         EventId targetId = fixture.sendMessage(AUTHOR);
         leaveRoom();
         int length = fixture.getRoom(DEPARTED).getLength();
@@ -85,7 +89,7 @@ class DepartedRedactionTest {
         simulation.runFor(600_000);
 
         assertThat(isShown(targetId)).isFalse();
-        assertThat(fixture.getRoom(DEPARTED).getLength()).isEqualTo(length + 1);
+        assertThat(fixture.getRoom(DEPARTED).getLength()).isEqualTo(length);
     }
 
     @ParameterizedTest
@@ -112,9 +116,6 @@ class DepartedRedactionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a departed server believes only the top level of its last state",
-            withExceptions = AssertionError.class)
     void eventIsHiddenAfterTheCreatorHasLeftToo() {
         setLevels(CREATOR, 50);
         EventId targetId = fixture.sendMessage(AUTHOR);
@@ -123,6 +124,59 @@ class DepartedRedactionTest {
 
         fixture.redactEvent(MODERATOR, targetId);
         simulation.runFor(120_000);
+
+        assertThat(isShown(targetId)).isFalse();
+    }
+
+    @Test
+    void eventIsHiddenWhileTheTopLevelIsUnreachable() {
+        setLevels(CREATOR, 50);
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        leaveRoom();
+        fixture.getServer(CREATOR).kill();
+        // The other members lose their subscribers.
+        List.of(MODERATOR, AUTHOR).forEach(index -> fixture.restartServer(index, _ -> {}));
+        simulation.runFor(30_000);
+
+        fixture.redactEvent(MODERATOR, targetId);
+        simulation.runFor(30_000);
+
+        assertThat(isShown(targetId)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {CREATOR, DEPARTED})
+    void eventIsHiddenAfterAKeyReplacement(int replacedIndex) {
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        leaveRoom();
+        fixture.restartServer(replacedIndex, SimulatedServer::replaceKey);
+        simulation.runFor(60_000);
+
+        fixture.redactEvent(CREATOR, targetId);
+        simulation.runFor(60_000);
+
+        assertThat(isShown(targetId)).isFalse();
+    }
+
+    /** The creator's ban of the author cancels the author's kick of the moderator. No erasure follows. */
+    @Test
+    void eventIsHiddenForAContestedRedactionThatTakesEffect() {
+        setLevels(CREATOR, 50);
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        leaveRoom();
+        fixture.getServer(DEPARTED).kill();
+        fixture.splitNetwork(AUTHOR);
+        EventId kickId = fixture.setMembership(AUTHOR, MODERATOR, "leave");
+        fixture.setMembership(CREATOR, AUTHOR, "ban");
+        fixture.redactEvent(MODERATOR, targetId);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(CREATOR, kickId);
+        fixture.awaitEvent(MODERATOR, kickId);
+        simulation.runFor(60_000);
+        assertThat(isShown(CREATOR, targetId)).isFalse();
+
+        fixture.getServer(DEPARTED).start();
+        simulation.runFor(60_000);
 
         assertThat(isShown(targetId)).isFalse();
     }
@@ -141,50 +195,73 @@ class DepartedRedactionTest {
         assertThat(isShown(targetId)).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"no moderator", "other key", "other citations"})
-    void invalidReportHidesNothing(String fault) {
-        EventId keyEventId = fixture.sendMessage(fault.equals("no moderator") ? MODERATOR : CREATOR);
+    @Test
+    void falseReportHidesNothingOnMembersOrAfterAnotherJoin() {
+        EventId targetId = fixture.sendMessage(CREATOR);
         leaveRoom();
+        SimulatedServer server = fixture.getServer(DEPARTED);
+        server.getProcess()
+                .runTask(() -> server.getProcess()
+                        .getView(fixture.getRoom(DEPARTED))
+                        .getReportedRedactions()
+                        .addWord(
+                                server.getNode().getReplicatedStore(),
+                                targetId.getLeadingWord(),
+                                fixture.getServer(AUTHOR).getName()));
+        simulation.runFor(30_000);
+        assertThat(isShown(targetId)).isFalse();
+        assertThat(isShown(CREATOR, targetId)).isTrue();
 
-        writeReport(fault.equals("no moderator") ? MODERATOR : CREATOR, fault, keyEventId);
+        simulation.awaitResult(fixture.getUser(DEPARTED).joinRoom(fixture.roomId()));
 
-        assertThat(List.of(CREATOR, DEPARTED)).allMatch(index -> isShown(index, keyEventId));
+        assertThat(isShown(targetId)).isTrue();
     }
 
     @Test
-    void reportEndsAtAnyEventThatItsWriterLacks() {
-        EventId targetId = fixture.sendMessage(CREATOR);
-        leaveRoom();
-        writeReport(CREATOR, "", targetId);
-        assertThat(List.of(AUTHOR, DEPARTED)).as("equal events").noneMatch(index -> isShown(index, targetId));
+    void serverOutsideTheLastStateIsNotBelieved() {
+        setLevels(CREATOR, 50);
+        EventId targetId = fixture.sendMessage(AUTHOR);
+        fixture.awaitConvergence(CREATOR, MODERATOR, AUTHOR, DEPARTED);
+        fixture.awaitEvent(DEPARTED, fixture.setMembership(MODERATOR, MODERATOR, "leave"));
+        fixture.setMembership(DEPARTED, DEPARTED, "leave");
+        simulation.runFor(30_000);
+        simulation.awaitResult(fixture.getUser(MODERATOR).joinRoom(fixture.roomId()));
+        fixture.splitNetwork(CREATOR, AUTHOR);
 
-        fixture.sendMessage(AUTHOR);
-        assertThat(isShown(AUTHOR, targetId)).isTrue();
+        fixture.redactEvent(MODERATOR, targetId);
+        simulation.runFor(60_000);
+        assertThat(isShown(targetId)).isTrue();
 
-        writeReport(CREATOR, "", targetId);
-        fixture.restartServer(AUTHOR, _ -> {});
-        assertThat(isShown(AUTHOR, targetId)).isTrue();
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(120_000);
+        assertThat(isShown(targetId)).isFalse();
     }
 
-    /** Makes the departed server report the message {@code targetId} of the user of {@code signerIndex}, which has no redaction. */
-    private void writeReport(int signerIndex, String fault, EventId targetId) {
-        Room room = fixture.getRoom(DEPARTED);
-        byte[] citationHash = RedactionReport.hashCitations(
-                room.getId(), fault.equals("other citations") ? Stream.of(targetId) : room.getTipIds().stream());
-        RedactionReport report = new RedactionReport(
-                fixture.getUser(signerIndex).id(),
-                targetId,
-                RedactionReport.Statement.signStatement(
-                        fixture.getServer(fault.equals("other key") ? DEPARTED : signerIndex)
-                                .getIdentity(),
-                        citationHash,
-                        List.of(targetId.getLeadingWord()),
-                        List.of()));
+    @Test
+    void reportThatDataFormat8KeptInAnEventOutlastsTheUpgradeInASplit() {
+        EventId targetId = fixture.sendMessage(CREATOR);
+        leaveRoom();
+        fixture.splitNetwork(DEPARTED);
+        ByteWriter report =
+                new ByteWriter().writeString(fixture.getUser(CREATOR).id());
+        targetId.write(report);
+        report.writeVarint(1)
+                .writeLong(targetId.getLeadingWord())
+                .writeVarint(0)
+                .writeBytes(new byte[64]);
+        byte[] content = Json.MAPPER.writeValueAsBytes(Map.of("redactions", report.toByteArray()));
         SimulatedServer server = fixture.getServer(DEPARTED);
-        server.getProcess().runTask(() -> server.getNode().getRooms().authorErasure(room, report.createBody()));
+        server.getProcess().runTask(() -> {
+            server.getNode()
+                    .getRooms()
+                    .authorErasure(fixture.getRoom(DEPARTED), new EventBody("", EventTypes.ERASURE, null, content));
+            server.getNode().getReplicatedStore().delete(Table.EARLIER_REDACTIONS_QUEUED.createKey(2));
+        });
         simulation.runFor(30_000);
-        assertThat(room.getTipIds()).allMatch(id -> fixture.hasEvent(CREATOR, id) && fixture.hasEvent(AUTHOR, id));
+
+        fixture.restartServer(DEPARTED, _ -> {});
+
+        assertThat(isShown(targetId)).isFalse();
     }
 
     /** Returns a message that the departed server hides, while the author's side of a split has demoted the moderator. */

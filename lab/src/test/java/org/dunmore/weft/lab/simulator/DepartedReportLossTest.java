@@ -8,12 +8,13 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.PullSubject;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Members serve a departed server only the past of its removal, so its server log returns its reports of redactions. */
+/** A departed server's log returns the redactions that members have reported, while no member answers a pull. */
 class DepartedReportLossTest {
     private static final int CREATOR = 0;
     private static final int MEMBER = 1;
@@ -23,8 +24,13 @@ class DepartedReportLossTest {
     private final Simulation simulation = Fixture.createCheckedSimulation(4).setErasureQuarantine(Duration.ofDays(7));
     private final Fixture fixture;
     private final List<EventId> targetIds;
+    private boolean answersPulls = true;
 
     DepartedReportLossTest() {
+        new FrameFilter(simulation.getServer(DEPARTED))
+                .discardMessages(message -> !answersPulls
+                        && message instanceof Message.Pull pull
+                        && pull.subject() == PullSubject.REDACTIONS);
         simulation.enableServerLogs();
         fixture = Fixture.createFixture(simulation, 4);
         targetIds = Stream.generate(() -> fixture.sendMessage(AUTHOR)).limit(3).toList();
@@ -42,18 +48,15 @@ class DepartedReportLossTest {
         SimulatedServer.Snapshot snapshot = fixture.getServer(DEPARTED).takeSnapshot();
 
         for (int index = 0; index < targetIds.size(); index++) {
-            fixture.getNetwork().healNetwork();
+            answersPulls = true;
             fixture.redactEvent(CREATOR, targetIds.get(index));
             simulation.runFor(120_000);
-            List<EventId> tipIds = fixture.getRoom(DEPARTED).getTipIds();
-            assertThat(tipIds).allMatch(id -> fixture.hasEvent(MEMBER, id));
 
-            fixture.splitNetwork(CREATOR);
+            answersPulls = false;
             fixture.restartServer(
                     DEPARTED, wipesDisk ? SimulatedServer::wipeDisk : server -> server.restoreBackup(snapshot));
             simulation.runFor(120_000);
 
-            assertThat(fixture.getRoom(DEPARTED).getTipIds()).isEqualTo(tipIds);
             assertThat(targetIds.subList(0, index + 1)).noneMatch(this::isShown);
         }
         assertThat(fixture.getRoom(MEMBER).getChains().getOrigins())
@@ -61,22 +64,10 @@ class DepartedReportLossTest {
     }
 
     @Test
-    void reportReturnsAfterManyEventsThatAreConcurrentWithTheBan() {
-        assertReportReturns(1000);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the server log holds no tail of over 1,024 events", withExceptions = AssertionError.class)
     void reportReturnsAfterMoreConcurrentEventsThanATailHolds() {
-        assertReportReturns(1100);
-    }
-
-    private void assertReportReturns(int concurrentEventCount) {
         fixture.splitNetwork(CREATOR);
         fixture.awaitEvent(
-                DEPARTED,
-                simulation.awaitResult(
-                        fixture.getUser(AUTHOR).sendMessages(fixture.roomId(), concurrentEventCount, 10)));
+                DEPARTED, simulation.awaitResult(fixture.getUser(AUTHOR).sendMessages(fixture.roomId(), 1100, 10)));
         removeServer(CREATOR);
         fixture.redactEvent(CREATOR, targetIds.getFirst());
         simulation.runFor(120_000);
@@ -84,7 +75,7 @@ class DepartedReportLossTest {
             throw new IllegalStateException("the departed server shows the redacted message before its wipe");
         }
 
-        fixture.splitNetwork(CREATOR);
+        answersPulls = false;
         fixture.restartServer(DEPARTED, SimulatedServer::wipeDisk);
         simulation.runFor(120_000);
 
@@ -94,17 +85,17 @@ class DepartedReportLossTest {
     }
 
     @Test
-    void reportsLeaveTheServerLogAfterAnotherJoin() {
+    void reportsLeaveTheServerLogWithTheRoom() {
         removeServer(DEPARTED);
-        assertThat(listChunkKeys()).isEmpty();
         fixture.redactEvent(CREATOR, targetIds.getFirst());
         simulation.runFor(120_000);
-        assertThat(listChunkKeys()).hasSize(1);
+        assertThat(listReportKeys()).hasSize(1);
 
-        simulation.awaitResult(fixture.getUser(DEPARTED).joinRoom(fixture.roomId()));
+        SimulatedServer server = fixture.getServer(DEPARTED);
+        server.getProcess().runTask(() -> server.getNode().getRooms().deleteRoom(fixture.getRoom(DEPARTED)));
         simulation.runFor(120_000);
 
-        assertThat(listChunkKeys()).isEmpty();
+        assertThat(listReportKeys()).isEmpty();
     }
 
     private void removeServer(int senderIndex) {
@@ -113,8 +104,8 @@ class DepartedReportLossTest {
         simulation.runFor(60_000);
     }
 
-    private List<byte[]> listChunkKeys() {
-        return fixture.getServer(DEPARTED).getProcess().disk.listKeys(Table.ROOM_CHUNKS.createKey());
+    private List<byte[]> listReportKeys() {
+        return fixture.getServer(DEPARTED).getProcess().disk.listKeys(Table.REPORTED_REDACTIONS.createKey());
     }
 
     private boolean isShown(EventId eventId) {
