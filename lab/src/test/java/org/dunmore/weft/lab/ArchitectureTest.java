@@ -102,6 +102,7 @@ class ArchitectureTest {
                 Table.LOG_REPLICAS,
                 Table.PREVIOUS_LOGS,
                 Table.ROOM_SERVERS,
+                Table.UNCONFIRMED_ROOMS,
                 Table.UNDO_LOG));
 
         assertThat(Table.values())

@@ -175,6 +175,8 @@ public enum Table {
     REPLACED_RECOVERY_KEYS(0x7A, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     IMPORTED_CREDENTIALS(0xA9, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ROOM_CHUNKS(0xAA, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.LISTENER),
+    /** The rooms whose {@link #ROOM_CHUNKS} have events that no member has confirmed. Rows return before chunks. */
+    UNCONFIRMED_ROOMS(0x7F, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.LISTENER),
     ROOM_ARCHIVE(0xAB, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),
     HOSTED_LOGS(0xAC, Kind.SALVAGED, Restore.MERGE, RoomDeletion.KEEP),
     ACCOUNT_DATA_POSITIONS(0xAD, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),

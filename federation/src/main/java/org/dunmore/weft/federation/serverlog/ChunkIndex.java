@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -91,6 +92,20 @@ record ChunkIndex(KeyValueStore store) {
     void deleteRoom(Room room) {
         deleteTail(room, 0);
         store.delete(createKey(RECEIPTS, room, 0));
+        setUnconfirmed(room.getId(), false);
+    }
+
+    /** Returns whether the log has events of the room that no member has confirmed. Those need not be on this disk. */
+    boolean isUnconfirmed(RoomId roomId) {
+        return store.get(createUnconfirmedKey(roomId)) != null;
+    }
+
+    void setUnconfirmed(RoomId roomId, boolean isUnconfirmed) {
+        if (isUnconfirmed && !isUnconfirmed(roomId)) {
+            store.put(createUnconfirmedKey(roomId), new byte[0]);
+        } else if (!isUnconfirmed && isUnconfirmed(roomId)) {
+            store.delete(createUnconfirmedKey(roomId));
+        }
     }
 
     /** Deletes the skipped range, and the chunks and gaps from {@code startPosition} on. */
@@ -186,6 +201,12 @@ record ChunkIndex(KeyValueStore store) {
         return Math.max(
                 Math.max(gap == null ? 0 : gap.endPosition, skipped == null ? 0 : skipped.endPosition),
                 last.isEmpty() ? 0 : last.getFirst().endPosition());
+    }
+
+    private static byte[] createUnconfirmedKey(RoomId roomId) {
+        ByteWriter key = Table.UNCONFIRMED_ROOMS.startKey();
+        roomId.write(key);
+        return key.toByteArray();
     }
 
     private static byte[] createReturnedKey(RoomChunk chunk) {

@@ -51,6 +51,7 @@ final class RoomArchive {
     private final NodeContext context;
     private final BooleanSupplier storageAvailable;
     private final BooleanSupplier replicaConnected;
+    private final BooleanSupplier mayLackChunks;
     private final Consumer<RoomId> importListener;
     private final AbsentServers absentServers;
     private final ChunkIndex index;
@@ -73,15 +74,13 @@ final class RoomArchive {
     /** The result of {@link #collectUnimportedRoomIds} while the disk is full. */
     private @Nullable Set<RoomId> unimportedRoomIds;
 
-    /** The rooms whose import a full disk has paused, until {@link #clearPausedRooms}. */
-    private final Set<RoomId> pausedRoomIds = new HashSet<>();
-
     private long lastRewriteMillis = Scheduler.DISTANT_PAST;
 
     RoomArchive(
             NodeContext context,
             BooleanSupplier storageAvailable,
             BooleanSupplier replicaConnected,
+            BooleanSupplier mayLackChunks,
             Directory directory,
             Replicator replicator,
             Outbox outbox,
@@ -89,6 +88,7 @@ final class RoomArchive {
         this.context = context;
         this.storageAvailable = storageAvailable;
         this.replicaConnected = replicaConnected;
+        this.mayLackChunks = mayLackChunks;
         this.importListener = importListener;
         absentServers = new AbsentServers(context.scheduler(), context.store(), storageAvailable, directory);
         index = new ChunkIndex(context.store());
@@ -111,6 +111,10 @@ final class RoomArchive {
         context.rooms().addDeletionListener(this::handleDeleted);
         context.rooms().addErasureListener((room, position, _) -> handleErased(room, position));
         context.rooms().getRooms().forEach(this::handleAppended);
+        // Data format 8 did not mark its tails.
+        context.rooms().getRooms().stream()
+                .filter(room -> index.findSkippedRange(room) != null)
+                .forEach(room -> index.setUnconfirmed(room.getId(), true));
         index.listRoomsWithGaps()
                 .forEach(number -> gapRoomIds.add(
                         requireNonNull(context.rooms().findRoom(number)).getId()));
@@ -156,17 +160,10 @@ final class RoomArchive {
         return !storageAvailable.getAsBoolean() && !getUnimportedRoomIds().contains(roomId);
     }
 
-    /** Returns whether a chunk on this disk adds to the room while the disk is full, or did so when the import paused. */
-    boolean isAffectedByPausedImport(RoomId roomId) {
-        return (storageAvailable.getAsBoolean() ? pausedRoomIds : getUnimportedRoomIds()).contains(roomId);
-    }
-
-    void recordPausedRooms() {
-        pausedRoomIds.addAll(getUnimportedRoomIds());
-    }
-
-    void clearPausedRooms() {
-        pausedRoomIds.clear();
+    /** Returns whether the log may have events of the room that no member returns. */
+    boolean mayHaveOnlyCopy(RoomId roomId) {
+        return index.isUnconfirmed(roomId)
+                || (!storageAvailable.getAsBoolean() && getUnimportedRoomIds().contains(roomId));
     }
 
     private Set<RoomId> getUnimportedRoomIds() {
@@ -232,10 +229,14 @@ final class RoomArchive {
     /** Deletes the tail if it has no own event after {@code position}, which a member has confirmed. */
     private void handleReceipt(Room room, int position) {
         ChunkIndex.SkippedRange skipped = index.findSkippedRange(room);
-        if (skipped != null
-                && !needsArchive(room)
+        if (!needsArchive(room)
                 && position >= Math.min(memberCopies.findLastOwnPosition(room), index.getEndPosition(room) - 1)) {
-            index.deleteTail(room, skipped.endPosition());
+            if (skipped != null) {
+                index.deleteTail(room, skipped.endPosition());
+            }
+            if (!mayLackChunks.getAsBoolean()) {
+                index.setUnconfirmed(room.getId(), false);
+            }
         }
         handleAppended(room);
     }
@@ -288,9 +289,6 @@ final class RoomArchive {
         }
         for (int step = 0; step < STEPS_PER_TASK && hasWork(); step++) {
             if (!storageAvailable.getAsBoolean() && (importer.needsStorage() || !importer.hasWork())) {
-                if (importer.hasWork()) {
-                    recordPausedRooms();
-                }
                 alarm.wakeAfter(STORAGE_POLL_MILLIS);
                 return;
             } else if (importer.hasWork()) {
@@ -433,7 +431,10 @@ final class RoomArchive {
             // After a loss, the tombstone would discard the chunks of this copy.
             context.rooms().deleteTombstone(room.getId());
         }
-        quota.chargeWrites(account, () -> writeChunk(room, startPosition, limitPosition));
+        quota.chargeWrites(account, () -> {
+            index.setUnconfirmed(room.getId(), true);
+            writeChunk(room, startPosition, limitPosition);
+        });
         return true;
     }
 

@@ -111,6 +111,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private @Nullable Boolean inboxHasOnlyUploads;
 
     private long firstDeliveryMillis = Scheduler.NEVER;
+    private long lastFullMillis = Scheduler.DISTANT_PAST;
     private long nextSelectionMillis = Scheduler.DISTANT_PAST;
     private long lastConnectedMillis = Scheduler.DISTANT_PAST;
     private long nextCheckMillis;
@@ -132,6 +133,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 context,
                 peers::isStorageAvailable,
                 () -> streamSelected().anyMatch(replica -> replica.peer.isConnected()),
+                this::mayLackRows,
                 peers.getDirectory(),
                 replicator,
                 outbox,
@@ -352,9 +354,16 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         recovery.detectReturnedEvents(lastSource, roomId);
     }
 
-    /** A room with another server waits too, because its tail may hold a redaction or a ban that no member has. */
+    /**
+     * A room waits for the log while that may have its only copy of a redaction or a ban, with or without another server.
+     * After a loss, the rows that name those rooms may be returning too.
+     */
     private boolean awaitsImport(RoomId roomId) {
-        return archive.isImportingTail(roomId) || (hasImportWork() && archive.isAffectedByPausedImport(roomId));
+        return archive.isImportingTail(roomId)
+                || (recovery.isLossSuspected() && awaitsAnyReplica(false))
+                || ((hasImportWork() || (recovery.isLossSuspected() && awaitsAnyReplica(true)))
+                        && archive.mayHaveOnlyCopy(roomId)
+                        && !isRoomReady(roomId));
     }
 
     private boolean hasImportWork() {
@@ -372,9 +381,6 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         if (mergingInbox) {
             if (!hasStorage && inboxHasOnlyUploads == null) {
                 inboxHasOnlyUploads = LogInbox.streamChunkKeys(store).allMatch(Table.UPLOAD_CHUNKS::containsKey);
-            }
-            if (!hasStorage && isMergingRooms()) {
-                archive.recordPausedRooms();
             }
             scheduler.scheduleAction(scheduler.getNow() + (hasStorage ? 1 : BUSY_INTERVAL_MILLIS), this::mergeInbox);
         }
@@ -432,8 +438,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         boolean plausible = recovery.isLossSuspected()
                 || startedWithoutReplicas
                 || (roster.containsPeer(replica.peer) && replica.hasUnfetchedRecords());
+        // A full disk fetches nothing, so both timeouts restart once there is space.
+        long resumeMillis = peers.isStorageAvailable() ? lastFullMillis : Scheduler.DISTANT_PAST;
         long deadlineMillis = Math.min(
-                replica.getLastDeliveryMillis() + DELIVERY_TIMEOUT_MILLIS, firstDeliveryMillis + MAX_WAIT_MILLIS);
+                Math.max(replica.getLastDeliveryMillis(), resumeMillis) + DELIVERY_TIMEOUT_MILLIS,
+                Math.max(firstDeliveryMillis, resumeMillis) + MAX_WAIT_MILLIS);
         return plausible && contactMillis < Math.max(startMillis, lockedLogs.getUnlockedMillis()) + START_PERIOD_MILLIS
                 ? Math.max(
                         deadlineMillis,
@@ -443,6 +452,9 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     private void advanceLog() {
         long now = scheduler.getNow();
+        if (!peers.isStorageAvailable()) {
+            lastFullMillis = now;
+        }
         if (now >= nextCheckMillis) {
             nextCheckMillis = now + CHECK_INTERVAL_MILLIS;
             streamSelected().forEach(Replica::requestCheck);
@@ -475,9 +487,6 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 busy = true;
                 requestConnection(replica.peer);
             }
-        }
-        if (!hasImportWork()) {
-            archive.clearPausedRooms();
         }
         updateCompleteness();
         if (store.getIndex().getRecordCount() > 0 && peers.isStorageAvailable()) {

@@ -299,9 +299,6 @@ class SoleRoomCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a room with another server does not wait for a replica that is returning its tail",
-            withExceptions = AssertionError.class)
     void sharedRoomWaitsWhileAConnectedReplicaReturnsItsTail() {
         Fixture fixture = createReplicatedFixture();
         EventId lastId = restoreBeforeTail(fixture, false);
@@ -312,9 +309,6 @@ class SoleRoomCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the wait for a paused import ends between two deliveries of the replica",
-            withExceptions = AssertionError.class)
     void sharedRoomWaitsForTheRestOfItsTailAfterAPausedImport() {
         Fixture fixture = createReplicatedFixture();
         EventId lastId = restoreBeforeTail(fixture, false);
@@ -329,6 +323,39 @@ class SoleRoomCopyTest {
         server.getProcess().setStorageAvailable(true);
 
         assertTailIsImportedWhenServed(fixture, lastId);
+    }
+
+    /** The member returns with the restored server, so it confirms the room without its tail. */
+    @Test
+    void sharedRoomWaitsForATailThatItsReachableMemberLacks() {
+        Fixture fixture = createReplicatedFixture();
+        EventId lastId = restoreBeforeTail(fixture, false);
+        addSlowReplicaLink(fixture);
+
+        fixture.getServer(1).start();
+
+        assertTailIsImportedWhenServed(fixture, lastId);
+    }
+
+    @Test
+    void roomThatAMemberHasConfirmedDoesNotWaitForTheChunksOfOtherRooms() {
+        Fixture fixture = createReplicatedFixture();
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        fixture.getServer(1).kill();
+        fixture.sendMessages(0, 10);
+        simulation.runFor(60_000);
+        fixture.getServer(1).start();
+        RoomId soleRoomId = simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
+        simulation.awaitResult(simulation.getUser(0).sendMessages(soleRoomId, 20_000, 100));
+        simulation.runFor(120_000);
+        fixture.getNetwork().addLink(List.of(server), simulation.selectServers(1, 2), 128_000, 50, 0);
+
+        fixture.restartServer(0, restored -> restored.restoreBackup(backup));
+        simulation.runUntil(
+                () -> server.getNode().getRecovery().isServing(fixture.roomId()), 60_000, () -> "the room waits");
+
+        assertThat(owner.getLog().isRoomReady(soleRoomId)).isFalse();
     }
 
     private void addSlowReplicaLink(Fixture fixture) {
