@@ -8,6 +8,7 @@ import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.feed.ChangeFeed;
 import org.dunmore.weft.server.http.FairScheduler;
+import org.dunmore.weft.server.http.RemoteWaits;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.PollInterval;
 
@@ -23,7 +24,8 @@ public record ServerContext(
         TimeSource time,
         CommitGate commitGate,
         ChangeFeed feed,
-        FairScheduler backgroundTasks) {
+        FairScheduler backgroundTasks,
+        RemoteWaits remoteWaits) {
     /** Starts the change feed. Call it before the server receives any event. */
     public ServerContext(
             ServerConfig config,
@@ -46,6 +48,10 @@ public record ServerContext(
                 time,
                 commitGate,
                 new ChangeFeed(store, rooms, eventLoop, commitGate),
-                new FairScheduler(eventLoop, FairScheduler.SLICE_NANOS, _ -> 0));
+                new FairScheduler(eventLoop, FairScheduler.SLICE_NANOS, _ -> 0),
+                new RemoteWaits(
+                        () -> config.client().rateLimit(),
+                        name -> gateway.getPeerStatuses().stream()
+                                .anyMatch(peer -> peer.name().equals(name))));
     }
 }

@@ -2,6 +2,8 @@ package org.dunmore.weft.federation.gateway;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -18,6 +20,10 @@ import org.dunmore.weft.federation.wire.Message.Response;
 /** Requests to peers that await a {@link Response}. */
 public final class Requests {
     private static final int MAX_PENDING_COUNT = 1024;
+
+    /** A peer may have this many beyond {@link #MAX_PENDING_COUNT}, so that requests to dead peers block no other. */
+    private static final int GUARANTEED_PENDING_COUNT = 32;
+
     private static final long QUERY_TIMEOUT_MILLIS = 10_000;
     private static final long CONNECT_POLL_MILLIS = 50;
 
@@ -29,6 +35,7 @@ public final class Requests {
     private final Scheduler scheduler;
     private final PeerManager peers;
     private final Int2ObjectMap<Pending> pendingById = new Int2ObjectOpenHashMap<>();
+    private final Map<Peer, Integer> pendingCountsByPeer = new HashMap<>();
     private BiFunction<String, byte[], byte[]> queryHandler = (_, _) -> new byte[0];
     private boolean syncsBeforeResponse;
     private int lastRequestId;
@@ -97,13 +104,14 @@ public final class Requests {
     public void handleResponse(Connection connection, Response response) {
         Pending pending = pendingById.get(response.requestId());
         if (pending != null && pending.peer.equals(connection.getPeer())) {
-            pendingById.remove(response.requestId());
+            removePending(response.requestId());
             pending.future.complete(response.payload());
         }
     }
 
     CompletableFuture<byte[]> sendRequest(Peer peer, long timeoutMillis, IntFunction<Message> messageFactory) {
-        if (pendingById.size() >= MAX_PENDING_COUNT) {
+        if (pendingById.size() >= MAX_PENDING_COUNT
+                && pendingCountsByPeer.getOrDefault(peer, 0) >= GUARANTEED_PENDING_COUNT) {
             return CompletableFuture.failedFuture(new RemoteFailureException(
                     RemoteFailureException.Reason.UNREACHABLE,
                     MAX_PENDING_COUNT + " requests to other servers are pending"));
@@ -112,8 +120,9 @@ public final class Requests {
         int requestId = lastRequestId;
         Pending pending = new Pending(peer, new CompletableFuture<>());
         pendingById.put(requestId, pending);
+        pendingCountsByPeer.merge(peer, 1, Integer::sum);
         scheduler.scheduleAction(scheduler.getNow() + timeoutMillis, () -> {
-            if (pendingById.remove(requestId) != null) {
+            if (removePending(requestId)) {
                 pending.future.completeExceptionally(new RemoteFailureException(
                         RemoteFailureException.Reason.UNREACHABLE,
                         peer.getName() + " did not respond in " + timeoutMillis + " ms"));
@@ -121,6 +130,15 @@ public final class Requests {
         });
         sendWhenConnected(pending, messageFactory.apply(requestId));
         return pending.future;
+    }
+
+    /** Returns false if the request has already ended. */
+    private boolean removePending(int requestId) {
+        Pending pending = pendingById.remove(requestId);
+        if (pending != null) {
+            pendingCountsByPeer.computeIfPresent(pending.peer, (_, count) -> count == 1 ? null : count - 1);
+        }
+        return pending != null;
     }
 
     private void sendWhenConnected(Pending pending, Message message) {

@@ -29,6 +29,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.RemoteWaits;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
@@ -214,11 +215,23 @@ public final class MediaApi implements AutoCloseable {
                 .thenApply(MediaResponses::createThumbnail);
     }
 
+    /** A request that may not wait for the file's server still gets a file that this server has. */
     private CompletableFuture<MediaManifest> openFile(Request request, Session session, MediaId id) {
         int timeoutMillis = request.getQueryInteger("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+        String originName = request.getPathParameter("serverName");
+        RemoteWaits waits = context.remoteWaits();
+        return waits.mayWait(session.userId(), originName)
+                ? waits.startWait(session.userId(), originName, () -> findFile(originName, session, id, timeoutMillis))
+                        .thenApply(manifest -> manifest.orElseThrow(MediaStore::createPendingError))
+                : findFile(originName, session, id, 0)
+                        .thenApply(manifest -> manifest.orElseThrow(() -> RemoteWaits.createLimitError(originName)));
+    }
+
+    private CompletableFuture<Optional<MediaManifest>> findFile(
+            String originName, Session session, MediaId id, int timeoutMillis) {
         long deadlineMillis = context.time().getMonotonicMillis() + timeoutMillis;
         Supplier<CompletableFuture<Optional<MediaManifest>>> opener = () -> service.openFile(
-                request.getPathParameter("serverName"),
+                originName,
                 id,
                 readers.apply(session),
                 Math.max(0, deadlineMillis - context.time().getMonotonicMillis()));
@@ -229,10 +242,9 @@ public final class MediaApi implements AutoCloseable {
             var _ = opener.get().thenAccept(manifest -> manifest.ifPresent(_ -> result.complete(manifest)));
         }
         return result.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        failure.getCause() instanceof MediaTooLargeException cause
-                                ? MatrixException.createTooLargeError(String.valueOf(cause.getMessage()))
-                                : failure))
-                .thenApply(manifest -> manifest.orElseThrow(MediaStore::createPendingError));
+                failure.getCause() instanceof MediaTooLargeException cause
+                        ? MatrixException.createTooLargeError(String.valueOf(cause.getMessage()))
+                        : failure));
     }
 
     private static MediaId parseMediaId(Request request) {

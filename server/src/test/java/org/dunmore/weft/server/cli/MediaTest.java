@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.imageio.ImageIO;
 import org.dunmore.weft.core.codec.Json;
@@ -62,6 +63,34 @@ class MediaTest extends FederationFixture {
         citeFile(dave, otherRoomId, uri);
         assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(404);
         assertThat(downloadFile(dave, uri + "?timeout_ms=1000").statusCode()).isEqualTo(504);
+    }
+
+    @Test
+    void downloadsThatWaitForADeadServerRefuseNoStoredFile() throws Exception {
+        JsonClient bob = addSouth();
+        String cachedUri = uploadFile(bob, CONTENT);
+        String missingUri = uploadFile(bob, createContent(100));
+        citeFile(bob, roomId, cachedUri);
+        citeFile(bob, roomId, missingUri);
+        awaitEqualRooms();
+        assertThat(downloadFile(alice, cachedUri).body()).isEqualTo(CONTENT);
+        String ownUri = uploadFile(alice, CONTENT);
+        federation.stopServer("south");
+        federation.stopServer("north");
+        federation.editConfig("north", "rate_limit = false", "rate_limit = true");
+        federation.startServer("north");
+        // After a start, requests wait until the server has compared its rooms.
+        assertThat(downloadFile(alice, ownUri).statusCode()).isEqualTo(200);
+
+        List<CompletableFuture<HttpResponse<Void>>> waiting = Stream.generate(() -> HTTP.sendAsync(
+                        createDownload(alice, missingUri).build(), HttpResponse.BodyHandlers.discarding()))
+                .limit(40)
+                .toList();
+        waitUntil(() -> waiting.stream().filter(CompletableFuture::isDone).count() >= 40 - 32);
+
+        assertThat(downloadFile(alice, ownUri).body()).isEqualTo(CONTENT);
+        assertThat(downloadFile(alice, cachedUri).body()).isEqualTo(CONTENT);
+        assertThat(downloadFile(alice, missingUri).statusCode()).isEqualTo(429);
     }
 
     @Test

@@ -74,6 +74,7 @@ final class FakeGateway implements RoomGateway {
     int pendingEventCount;
     Set<String> holderNames = Set.of("a.test");
     boolean hasSilentPeers;
+    final Set<String> silentPeerNames = new HashSet<>();
     CatchUpState catchUpState = CatchUpState.NONE;
     List<PeerStatus> peerStatuses = List.of();
     Set<String> reportedContacts = Set.of();
@@ -317,7 +318,7 @@ final class FakeGateway implements RoomGateway {
 
     @Override
     public CompletableFuture<byte[]> sendQuery(String serverName, byte[] request) {
-        if (hasSilentPeers) {
+        if (hasSilentPeers || silentPeerNames.contains(serverName)) {
             return new CompletableFuture<>();
         }
         FakeGateway peer = reachablePeers.get(serverName);

@@ -52,6 +52,21 @@ class SpaceHierarchyTest {
     }
 
     @Test
+    void silentServerDelaysNoRoomThatAnotherDescribes() {
+        ApiFixture.User remoteUser = remoteServer.registerUser("remote");
+        String subspaceId = createSpace(remoteUser);
+        String openId = remoteUser.createRoom("{'preset':'public_chat'}");
+        remoteUser
+                .put("/rooms/" + subspaceId + "/state/m.space.child/" + openId, "{'via':['dead.test','b.test']}")
+                .assertOk();
+        addChild(spaceId, subspaceId, "'via':['b.test','dead.test']");
+        server.gateway.reachablePeers.put("b.test", remoteServer.gateway);
+        server.gateway.silentPeerNames.add("dead.test");
+
+        assertThat(listRoomIds(owner, "")).containsExactly(spaceId, subspaceId, openId);
+    }
+
+    @Test
     void deeplyNestedChildHidesNoRoomOfItsServer() {
         ApiFixture.User remoteUser = remoteServer.registerUser("remote");
         String subspaceId = createSpace(remoteUser);

@@ -68,6 +68,37 @@ class UserLimitsTest {
         bo.post(path, "{}").assertOk();
     }
 
+    @Test
+    void joinsThatWaitForOneServerRefuseNoOtherJoin() {
+        server.restartServer(ServerConfig.Registration.OPEN, true);
+        ApiFixture remoteServer = new ApiFixture("b.test");
+        String remoteId = remoteServer.registerUser("remote").createRoom("{'preset':'public_chat'}");
+        CompletableFuture<Void> history = new CompletableFuture<>();
+        server.gateway.historyFetcher =
+                id -> id.toString().equals(remoteId) ? history : CompletableFuture.completedFuture(null);
+        IntStream.range(0, 32).forEach(_ -> bo.startRequest("POST", "/join/" + remoteId + "?via=dead.test", "{}"));
+
+        bo.post("/join/" + remoteId + "?via=dead.test", "{}").assertError(429, "M_LIMIT_EXCEEDED");
+        bo.post("/join/" + roomId + "?via=dead.test", "{}").assertOk();
+        CompletableFuture<Reply> otherJoin = bo.startRequest("POST", "/join/" + remoteId + "?via=b.test", "{}");
+        server.pullFrom(remoteServer, remoteId);
+        ApiFixture.runOnLoop(() -> history.complete(null));
+        otherJoin.join().assertOk();
+    }
+
+    @Test
+    void queriesThatWaitForOneServerRefuseNoOtherQuery() {
+        server.restartServer(ServerConfig.Registration.OPEN, true);
+        ApiFixture remoteServer = new ApiFixture("b.test");
+        User remoteUser = remoteServer.registerUser("remote");
+        server.gateway.reachablePeers.put("b.test", remoteServer.gateway);
+        server.gateway.silentPeerNames.add("dead.test");
+        IntStream.range(0, 600).forEach(index -> bo.startRequest("GET", "/profile/@user" + index + ":dead.test", ""));
+
+        bo.get("/profile/" + amal.id).assertOk();
+        bo.get("/profile/" + remoteUser.id).assertOk();
+    }
+
     private CompletableFuture<Reply> changeName(String name) {
         return amal.startRequest("PUT", "/profile/" + amal.id + "/displayname", "{'displayname':'" + name + "'}");
     }

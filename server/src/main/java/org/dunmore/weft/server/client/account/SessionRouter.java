@@ -11,6 +11,7 @@ import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.RateLimiter;
 import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.RemoteWaits;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
@@ -23,7 +24,7 @@ public final class SessionRouter {
     private static final long WRITE_INTERVAL_MILLIS = 100;
     private static final int BULK_EVENT_BURST_COUNT = 3000;
 
-    /** Bounds one user's part of the server's pending joins and queries, which a disconnect does not cancel. */
+    /** Bounds one user's unfinished requests, which a disconnect does not cancel, beyond those that {@link RemoteWaits} limits. */
     private static final int MAX_PENDING_REQUESTS_PER_ROUTE = 32;
 
     private static final long BUSY_RETRY_MILLIS = 1000;
@@ -57,6 +58,10 @@ public final class SessionRouter {
     /** Returns the underlying router, for endpoints without authentication. */
     public Router getRouter() {
         return router;
+    }
+
+    public ServerContext getContext() {
+        return context;
     }
 
     public Session authenticateRequest(Request request) {
@@ -98,7 +103,8 @@ public final class SessionRouter {
         return request -> {
             Session session = authenticateRequest(request);
             String userId = session.userId();
-            if (pendingCountsByUser.getOrDefault(userId, 0) >= MAX_PENDING_REQUESTS_PER_ROUTE) {
+            if (pendingCountsByUser.getOrDefault(userId, 0)
+                    >= MAX_PENDING_REQUESTS_PER_ROUTE + context.remoteWaits().countWaits(userId)) {
                 throw MatrixException.createLimitExceededError(
                         "the user has " + MAX_PENDING_REQUESTS_PER_ROUTE + " waiting requests to this endpoint",
                         BUSY_RETRY_MILLIS);

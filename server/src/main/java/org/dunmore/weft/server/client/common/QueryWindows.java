@@ -26,7 +26,10 @@ final class QueryWindows {
     /** One user's claims for about 1,500 devices take one round trip. */
     private static final int CLAIM_QUERY_COUNT = 16;
 
-    /** Half of the server's pending requests, and more than a claim of keys from 400 servers needs. */
+    /**
+     * Half of the server's pending requests, and more than a claim of keys from 400 servers needs. Beyond it, each window
+     * still takes one query of the user, so that dead servers block no other.
+     */
     private static final int MAX_QUERIES_PER_USER = 512;
 
     private static final long TIMEOUT_MILLIS = 10_000;
@@ -48,6 +51,10 @@ final class QueryWindows {
 
         Window(int maxRunningCount) {
             this.maxRunningCount = maxRunningCount;
+        }
+
+        boolean hasQueryOf(String userId) {
+            return runningUserIds.contains(userId) || waitingQueriesByUser.containsKey(userId);
         }
 
         /** A full window admits one more query, of a user who has none running. */
@@ -84,13 +91,15 @@ final class QueryWindows {
     }
 
     CompletableFuture<byte[]> sendQuery(String userId, String serverName, String type, byte[] request) {
-        if (queryCountsByUser.getOrDefault(userId, 0) >= MAX_QUERIES_PER_USER) {
+        boolean isClaim = type.equals(RemoteQueries.KEY_CLAIM_TYPE);
+        Key key = new Key(serverName, type, isClaim ? userId : null);
+        if (queryCountsByUser.getOrDefault(userId, 0) >= MAX_QUERIES_PER_USER
+                && windows.containsKey(key)
+                && windows.get(key).hasQueryOf(userId)) {
             return CompletableFuture.failedFuture(new RemoteFailureException(
                     RemoteFailureException.Reason.UNREACHABLE,
                     userId + " has " + MAX_QUERIES_PER_USER + " unanswered queries to other servers"));
         }
-        boolean isClaim = type.equals(RemoteQueries.KEY_CLAIM_TYPE);
-        Key key = new Key(serverName, type, isClaim ? userId : null);
         Window window =
                 windows.computeIfAbsent(key, _ -> new Window(isClaim ? CLAIM_QUERY_COUNT : INITIAL_QUERY_COUNT));
         Query query = new Query(userId, request, new CompletableFuture<>());

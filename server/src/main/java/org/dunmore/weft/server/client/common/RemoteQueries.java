@@ -116,7 +116,8 @@ public final class RemoteQueries {
 
     private CompletableFuture<@Nullable ObjectNode> askPeer(
             String requesterId, String serverName, String type, byte[] request, long repeatMillis) {
-        return windows.sendQuery(requesterId, serverName, type, request).thenCompose(response -> {
+        CompletableFuture<byte[]> query = windows.sendQuery(requesterId, serverName, type, request);
+        return context.remoteWaits().recordWait(requesterId, query).thenCompose(response -> {
             ObjectNode result = Json.parseObject(response);
             if (result == null || !PENDING_CODE.equals(result.path("errcode").stringValue(""))) {
                 return CompletableFuture.completedFuture(result);

@@ -54,7 +54,7 @@ public final class EncryptionPolicy {
                 default -> {}
             }
         }
-        return checkMembers(members.size(), members);
+        return checkMembers(events.getFirst().sender(), members.size(), members);
     }
 
     public CompletableFuture<Void> checkStateEvent(
@@ -69,7 +69,7 @@ public final class EncryptionPolicy {
             requireAlgorithm(content.get());
             requireJoinRule(state.getJoinRule());
             List<String> members = EncryptedRooms.streamMembers(state).toList();
-            return checkMembers(members.size(), members);
+            return checkMembers(senderId, members.size(), members);
         }
         if (!EncryptedRooms.isEncrypted(state)) {
             return PERMITTED;
@@ -80,6 +80,7 @@ public final class EncryptionPolicy {
                 && Identifiers.isUserId(stateKey)
                 && Membership.parse(content.get().path("membership").stringValue("")) == Membership.INVITE) {
             return checkMembers(
+                    senderId,
                     1
                             + EncryptedRooms.streamMembers(state)
                                     .filter(userId -> !userId.equals(stateKey))
@@ -111,7 +112,7 @@ public final class EncryptionPolicy {
         }
     }
 
-    private CompletableFuture<Void> checkMembers(long memberCount, Collection<String> newMembers) {
+    private CompletableFuture<Void> checkMembers(String senderId, long memberCount, Collection<String> newMembers) {
         if (memberCount > maxMemberCount) {
             throw MatrixException.createForbiddenError("the encrypted room would have " + memberCount
                     + " joined and invited users, and client.max_encrypted_members is " + maxMemberCount
@@ -123,7 +124,7 @@ public final class EncryptionPolicy {
                         fallbackUserIds.add(userId);
                     }
                 })
-                .thenCompose(_ -> remoteKeys.refreshRecords(newMembers, fallbackUserIds::contains))
+                .thenCompose(_ -> remoteKeys.refreshRecords(senderId, newMembers, fallbackUserIds::contains))
                 .thenCompose(availabilities -> SlicedLoop.runActions(context, newMembers, userId -> {
                     String serverName = Identifiers.getServerName(userId);
                     Availability availability = availabilities.getOrDefault(serverName, Availability.REACHABLE);

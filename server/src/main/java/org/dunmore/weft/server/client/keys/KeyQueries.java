@@ -102,7 +102,7 @@ final class KeyQueries {
         AtomicInteger totalBytes = new AtomicInteger();
         Map<String, List<String>> deferredUsers = new LinkedHashMap<>();
         return remoteKeys
-                .refreshRecords(deviceIdsByUser.keySet(), remoteKeys::hasRecordOrIsKeyless)
+                .refreshRecords(session.userId(), deviceIdsByUser.keySet(), remoteKeys::hasRecordOrIsKeyless)
                 .thenCompose(availabilities -> {
                     BiConsumer<String, List<String>> addUser = (userId, deviceIds) -> {
                         String serverName = Identifiers.getServerName(userId);

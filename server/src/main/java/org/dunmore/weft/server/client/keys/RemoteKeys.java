@@ -96,7 +96,7 @@ final class RemoteKeys {
      * is marked unreachable only if one of its users fails {@code isAnswerable}.
      */
     CompletableFuture<Map<String, Availability>> refreshRecords(
-            Collection<String> userIds, Predicate<String> isAnswerable) {
+            String requesterId, Collection<String> userIds, Predicate<String> isAnswerable) {
         Map<String, List<String>> usersByServer =
                 new HashMap<>(userIds.stream().collect(Collectors.groupingBy(Identifiers::getServerName)));
         usersByServer.remove(context.serverName());
@@ -108,9 +108,8 @@ final class RemoteKeys {
             if ((availability == Availability.REACHABLE && usersByServer.size() <= MAX_REFRESHED_SERVERS)
                     || !users.stream()
                             .allMatch(availability == Availability.REACHABLE ? mailbox::hasRecord : isAnswerable)) {
-                fetches.add(context.gateway()
-                        .getMailbox()
-                        .fetchRecords(serverName, users)
+                fetches.add(context.remoteWaits()
+                        .startWait(requesterId, serverName, () -> mailbox.fetchRecords(serverName, users))
                         .thenAccept(result -> availabilities.put(serverName, result)));
             } else if (availability == Availability.UNREACHABLE && usersByServer.size() <= MAX_REFRESHED_SERVERS) {
                 // The mark may be older than a heal. A late record is reported as a change of the device list.

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.push;
 
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -125,6 +126,12 @@ sealed interface PushCondition {
 
     /** Clients cannot write this condition. It applies {@code m.ignored_user_list}. */
     record FromSenders(Set<String> senderIds) implements PushCondition {
+        /** The order is the same after a restart, as the hash of {@link RoomRules} must be. */
+        @Override
+        public String toString() {
+            return "FromSenders" + new TreeSet<>(senderIds);
+        }
+
         @Override
         public boolean matchesEvent(PushEvent event, @Nullable String userId) {
             return senderIds.contains(event.getSender());

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -12,6 +13,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.ClientErrors;
@@ -173,10 +175,30 @@ public final class MembershipEndpoints {
         CompletableFuture<Aliases.ResolvedAlias> resolution = target.startsWith("#")
                 ? resolveAlias(target, session.userId())
                 : CompletableFuture.completedFuture(new Aliases.ResolvedAlias(parseRoomId(target), List.of()));
-        return resolution.thenCompose(resolved -> admissions
-                .sendKnock(resolved.roomId(), session.userId(), reason, listServers(request, resolved.servers()))
+        return resolution.thenCompose(resolved -> awaitServers(
+                        session,
+                        resolved.roomId(),
+                        listServers(request, resolved.servers()),
+                        servers -> admissions.sendKnock(resolved.roomId(), session.userId(), reason, servers))
                 .thenApply(_ ->
                         Response.fromJson(Map.of("room_id", resolved.roomId().toString()))));
+    }
+
+    /** Applies {@code starter} to {@code servers}. Unless this server is in the room, that counts as a wait for the first of them. */
+    private <T> CompletableFuture<T> awaitServers(
+            Session session,
+            RoomId roomId,
+            List<String> servers,
+            Function<List<String>, CompletableFuture<T>> starter) {
+        ServerContext context = routes.getContext();
+        Room room = context.rooms().findRoom(roomId);
+        return room != null && room.getServers().isJoined(context.serverName())
+                ? starter.apply(servers)
+                : context.remoteWaits()
+                        .startWait(
+                                session.userId(),
+                                servers.isEmpty() ? roomId.toString() : servers.getFirst(),
+                                () -> starter.apply(servers));
     }
 
     static List<String> listServers(Request request, List<String> aliasServers) {
@@ -193,9 +215,11 @@ public final class MembershipEndpoints {
         // Validates the body, which is parsed again after the wait so that it can be evicted.
         var _ = parseReason(request);
         request.permitBodyEviction();
-        CompletableFuture<Void> outcome = admissions
-                .restrictedJoins
-                .prepareJoin(roomId, session.userId(), listServers(request, aliasServers))
+        CompletableFuture<Void> outcome = awaitServers(
+                        session,
+                        roomId,
+                        listServers(request, aliasServers),
+                        servers -> admissions.restrictedJoins.prepareJoin(roomId, session.userId(), servers))
                 .thenAccept(room -> {
                     routes.requireValidToken(session.tokenHash());
                     memberships.encryptionPolicy.checkJoin(room, session.userId());

@@ -110,15 +110,26 @@ public final class SpaceHierarchy {
                             .thenAccept(answer -> answer.forEach(this::addRoom)));
                 }
             });
-            return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                    .thenCompose(_ -> {
-                        rooms.describeInvites(userId, serversByRoom.keySet()).forEach(this::addRoom);
-                        Map<RoomId, List<String>> nextLevel =
-                                remainingDepth == 0 ? Map.of() : listNextLevel(serversByRoom.keySet());
-                        return nextLevel.isEmpty()
-                                ? CompletableFuture.allOf()
-                                : readLevel(nextLevel, remainingDepth - 1);
-                    });
+            return awaitLevel(serversByRoom.keySet(), reads).thenCompose(_ -> {
+                rooms.describeInvites(userId, serversByRoom.keySet()).forEach(this::addRoom);
+                Map<RoomId, List<String>> nextLevel =
+                        remainingDepth == 0 ? Map.of() : listNextLevel(serversByRoom.keySet());
+                return nextLevel.isEmpty() ? CompletableFuture.allOf() : readLevel(nextLevel, remainingDepth - 1);
+            });
+        }
+
+        /** Completes once each of {@code roomIds} is described or all {@code reads} have ended, so that a dead server delays no room that another knows. */
+        private CompletableFuture<?> awaitLevel(Set<RoomId> roomIds, List<CompletableFuture<Void>> reads) {
+            CompletableFuture<Void> described = new CompletableFuture<>();
+            for (CompletableFuture<Void> read : reads) {
+                var _ = read.thenRun(() -> {
+                    if (descriptionsById.keySet().containsAll(roomIds)) {
+                        described.complete(null);
+                    }
+                });
+            }
+            return CompletableFuture.anyOf(
+                    described, CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)));
         }
 
         /** Moves each room that was read to {@code result} once, after its first parent. */

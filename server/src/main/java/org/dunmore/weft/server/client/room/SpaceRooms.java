@@ -180,16 +180,16 @@ public final class SpaceRooms {
         return answers.get(query, (_, _) -> {
             ObjectNode arguments = JsonFields.createObject().put("restricted", true);
             query.roomIds.stream().map(RoomId::toString).forEach(arguments.putArray("room_ids")::add);
-            return queries.sendQuery(
-                            requesterId,
-                            query.serverName,
-                            QUERY_TYPE,
-                            arguments,
-                            answer -> answer.getObjects("rooms").stream()
-                                    .filter(room -> query.roomIds.contains(RoomId.parse(room.getString("room_id"))))
-                                    .map(SpaceRooms::parseRoom)
-                                    .toList())
-                    .exceptionally(_ -> List.of());
+            CompletableFuture<List<ObjectNode>> rooms = queries.sendQuery(
+                    requesterId,
+                    query.serverName,
+                    QUERY_TYPE,
+                    arguments,
+                    answer -> answer.getObjects("rooms").stream()
+                            .filter(room -> query.roomIds.contains(RoomId.parse(room.getString("room_id"))))
+                            .map(SpaceRooms::parseRoom)
+                            .toList());
+            return queries.limitWaitInSplit(query.serverName, rooms).exceptionally(_ -> List.of());
         });
     }
 
