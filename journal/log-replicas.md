@@ -33,6 +33,30 @@ A server writes its first row at its first start, and chose its replicas as soon
 Moving logs whenever the directory grows was not built: each move costs a whole copy, and servers that join one by one leave the first of 1,000 with only about 3 ln 1,000 = 21 logs.
 The limit is now 1,024 owners, because 16 hub servers may hold the logs of 1,000 camps. Bytes have their own limits.
 
+## The loss of a whole site
+
+**Problem.** After 32 real servers of one site were wiped at once, a login still got 503 a minute later. A simulation of 200 servers, of which a site of 40 was wiped behind links of 1 Mbit/s, showed four causes. The first was worse than the report.
+
+| Cause | Change |
+|---|---|
+| The search ended when every *known* server had answered, 1.5 s after the last first answer. The directory took 25 s, so 32 of 40 servers declared their log complete without any row, and never asked their replica | The search lasts while the directory is arriving |
+| A wiped server does not know its replica, and 40 servers dial 160 others each | The two likeliest replicas, by the ranking that chose them, are dialed outside the site's budget |
+| The wiped replicas of the own site had no copy, which counted as a sign that the returned list of replicas was outdated. So one absent camp blocked all passwords for 7 days | A replica says whether it has lost its own disk |
+| Passwords waited for the rooms' chunks | They wait for the rows |
+
+Servers with their rows and with working passwords, one run each:
+
+| After | 35 s | 45 s | 70 s |
+|---|---|---|---|
+| Before | 8; 32 others wrongly refuse them | The same | The same |
+| All changes but the early dials | 3 | 25 | 33 |
+| All changes | 27 | 39 | 40 |
+
+**The cost of the third change.** A replica at another site may have been replaced while it was unreachable, and not have been contacted since. If the whole site is then lost, its old passwords work until the substitute answers, which ends the logins made with them.
+Its old logins already worked in that time ([why](outdated-replica-credentials.md)). Waiting for every server closes that window, but in a federation with camps that wait does not end.
+
+**Metered sites** kept all their replicas at home, so a fire lost every account. They now send rows to one other site, at most once a minute. Rooms and messages stay within the site, because they are most of the bytes.
+
 ## A peer's log on a small disk
 
 A replica granted 256 MiB whatever its free space. One with 218 MiB free took 135 MiB, which its mirror doubled, and then refused its own users.

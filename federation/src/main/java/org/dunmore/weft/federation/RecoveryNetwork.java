@@ -47,6 +47,11 @@ record RecoveryNetwork(Scheduler scheduler, PeerManager peers, Replicator replic
     }
 
     @Override
+    public boolean isDirectoryArriving() {
+        return peers.getDirectory().awaitsRecords();
+    }
+
+    @Override
     public boolean isDialingUnknownSeed() {
         return peers.isDialingUnknownSeed();
     }

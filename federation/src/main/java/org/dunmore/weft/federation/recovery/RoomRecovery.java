@@ -65,6 +65,9 @@ public final class RoomRecovery implements RecoveryGate {
     /** Every peer that connects within this time of the start is asked for its list. */
     private static final long START_PERIOD_MILLIS = 10_000;
 
+    /** After this time since the start, a peer's claim of further servers no longer prolongs the comparison. */
+    private static final long MAX_DIRECTORY_WAIT_MILLIS = 600_000;
+
     private static final long WAITING_POLL_MILLIS = 20;
     private static final long BACKGROUND_POLL_MILLIS = 500;
     private static final long UNCOMPARED_PEER_POLL_MILLIS = 10_000;
@@ -88,6 +91,9 @@ public final class RoomRecovery implements RecoveryGate {
 
         /** Fetches the room, which may be unknown so far, at least up to {@code eventId}. The peer holds that event. */
         void fetchRoom(Connection connection, RoomId roomId, EventId eventId);
+
+        /** Returns whether a peer has named more directory records than have arrived. */
+        boolean isDirectoryArriving();
 
         boolean isDialingUnknownSeed();
 
@@ -426,7 +432,9 @@ public final class RoomRecovery implements RecoveryGate {
                         && !hasBundleComparison
                         && (lostDirectory.isLost() || !hasAnyList())
                         && getUptimeMillis() < UncomparedPeers.TIMEOUT.toMillis())
-                || (uncomparedPeers.isActive() && scheduler.getNow() < directoryDeadlineMillis);
+                || (uncomparedPeers.isActive()
+                        && (scheduler.getNow() < directoryDeadlineMillis
+                                || (getUptimeMillis() < MAX_DIRECTORY_WAIT_MILLIS && network.isDirectoryArriving())));
     }
 
     public void handleConnected(Connection connection) {

@@ -12,8 +12,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.serverlog.LogCipher;
 import org.dunmore.weft.core.serverlog.LogRecord;
@@ -33,7 +33,7 @@ final class LogReconciler {
     private final ReplicatedStore store;
     private final LogCipher cipher;
     private final boolean writable;
-    private final BooleanSupplier sendsUploads;
+    private final Supplier<RecordId> sendableEndId;
 
     /** The replica's digests of the compared records that have yet to be merged. */
     private final NavigableMap<RecordId, Long> unfetchedDigests = new TreeMap<>();
@@ -48,18 +48,24 @@ final class LogReconciler {
     private RecordId requestedEndId = RecordId.HEADER;
     private boolean invalid;
     private boolean omittedObsoleteIds;
-    private boolean omittedUploads;
+
+    /** The least ID that was not sent because of {@link #sendableEndId}. */
+    private RecordId firstOmittedId = RecordId.END;
 
     /** The {@link RecordId#high} of the last upload whose chunk the merge has discarded. Its other chunks need no fetch. */
     private long discardedUploadPrefix;
 
     /**
-     * Unless {@code writable}, it only merges. {@code cipher} may then be that of a previous key. While {@code sendsUploads}
-     * is false, it deletes the chunks of uploads, but adds none.
+     * Unless {@code writable}, it only merges. {@code cipher} may then be that of a previous key. From {@code sendableEndId}
+     * on, it deletes records, but adds none.
      */
     LogReconciler(
-            ReplicatedStore store, LogCipher cipher, long revision, boolean writable, BooleanSupplier sendsUploads) {
-        this.sendsUploads = sendsUploads;
+            ReplicatedStore store,
+            LogCipher cipher,
+            long revision,
+            boolean writable,
+            Supplier<RecordId> sendableEndId) {
+        this.sendableEndId = sendableEndId;
         this.store = store;
         this.cipher = cipher;
         this.revision = revision;
@@ -82,7 +88,7 @@ final class LogReconciler {
     boolean isInvalid() {
         return invalid
                 || (omittedObsoleteIds && obsoleteIds.isEmpty())
-                || (omittedUploads && sendsUploads.getAsBoolean());
+                || (firstOmittedId.isBefore(RecordId.END) && firstOmittedId.isBefore(sendableEndId.get()));
     }
 
     /** Returns the ID below which every record of the replica has been merged. */
@@ -122,11 +128,11 @@ final class LogReconciler {
 
     void handleChange(RecordId id) {
         if (writable && !invalid && id.isBefore(requestedEndId)) {
-            if (!id.isUploadChunk() || sendsUploads.getAsBoolean() || store.findDigest(id) == null) {
+            if (!id.isChunk() || id.isBefore(sendableEndId.get()) || store.findDigest(id) == null) {
                 unsentIds.add(id);
             } else {
                 unsentIds.remove(id);
-                omittedUploads = true;
+                firstOmittedId = Collections.min(List.of(firstOmittedId, id));
             }
             obsoleteIds.remove(id);
             invalid = unsentIds.size() > MAX_PENDING_COUNT;

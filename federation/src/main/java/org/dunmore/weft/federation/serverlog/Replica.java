@@ -69,8 +69,8 @@ final class Replica {
         /** Returns whether gaps, in either direction, are using the link to {@code target}. */
         boolean hasGapOnLink(Peer target);
 
-        /** Returns whether a replica at this server's site takes every chunk, and has not stalled for {@code timeoutMillis}. */
-        boolean hasSiteCopy(long timeoutMillis);
+        /** Returns whether a replica at this server's site takes the chunks, and has not stalled for {@code timeoutMillis}. */
+        boolean hasSiteCopy(long timeoutMillis, boolean includesUploads);
 
         void wakeAt(long millis);
     }
@@ -110,6 +110,7 @@ final class Replica {
     private boolean defersChunks;
 
     private boolean heldLogAtFirstContact;
+    private boolean mayHaveLostLog;
     private boolean rowsMerged;
     private boolean chunksMerged;
     private boolean uploadsMerged;
@@ -180,8 +181,12 @@ final class Replica {
         return heldLogAtFirstContact && (includesChunks ? chunksMerged : rowsMerged);
     }
 
-    boolean heldLogAtFirstContact() {
-        return heldLogAtFirstContact;
+    /** Returns what the peer's first list in this run has said. */
+    LogCompleteness.Answer getFirstAnswer() {
+        if (heldLogAtFirstContact) {
+            return LogCompleteness.Answer.LOG;
+        }
+        return mayHaveLostLog ? LogCompleteness.Answer.LOST_DISK : LogCompleteness.Answer.NO_LOG;
     }
 
     /** Returns whether the peer stores no logs, or has listed them in this run and their rows and room chunks are merged. */
@@ -225,6 +230,15 @@ final class Replica {
     /** Returns whether the peer is selected, and has space for all uploads in the log. */
     boolean acceptsUploads() {
         return selected && getFreeUploadBytes(100) >= 0;
+    }
+
+    /** A metered link carries rooms and messages only if no replica at this site does, and never uploads. */
+    private RecordId getSendableEndId() {
+        if (usesMeteredLink()
+                && owner.hasSiteCopy(ReplicaSelector.STALL_TIMEOUT_MILLIS, /* includesUploads= */ false)) {
+            return RecordId.FIRST_CHUNK;
+        }
+        return acceptsUploads() ? RecordId.END : RecordId.FIRST_UPLOAD_CHUNK;
     }
 
     private boolean usesMeteredLink() {
@@ -347,6 +361,7 @@ final class Replica {
         if (firstContactMillis == Scheduler.NEVER) {
             firstContactMillis = scheduler.getNow();
             heldLogAtFirstContact = !listedRevisions.isEmpty();
+            mayHaveLostLog = list.mayHaveLostLogs();
         }
         if (unconfirmedWrite != null) {
             getReconciler(ownLogId).finishWrite(unconfirmedWrite, getListedRevision(ownLogId));
@@ -500,7 +515,7 @@ final class Replica {
                             cipher,
                             getListedRevision(logId),
                             isWritable(logId),
-                            this::acceptsUploads));
+                            this::getSendableEndId));
         }
         LogReconciler reconciler = getReconciler(logId);
         // The return of uploads can take hours, so it delays no write.
@@ -541,8 +556,8 @@ final class Replica {
             chunkPacer.recordGap();
         }
         // Unsent chunks stop the comparison, which the return of lost records needs.
-        long availableMillis = chunkPacer.computeAvailableMillis(
-                !isReturning(/* includesChunks= */ true) && owner.hasSiteCopy(STALL_TIMEOUT_MILLIS));
+        long availableMillis = chunkPacer.computeAvailableMillis(!isReturning(/* includesChunks= */ true)
+                && owner.hasSiteCopy(STALL_TIMEOUT_MILLIS, /* includesUploads= */ true));
         if (availableMillis > scheduler.getNow()) {
             owner.wakeAt(availableMillis);
         }

@@ -12,6 +12,7 @@ import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.LogMessage;
@@ -21,7 +22,7 @@ final class ReplicaSelector {
     private static final int REPLICA_COUNT = 3;
     private static final int MAX_REMOTE_COUNT = 2;
 
-    private static final long STALL_TIMEOUT_MILLIS = 600_000;
+    static final long STALL_TIMEOUT_MILLIS = 600_000;
 
     /** The timeout while no selected replica responds, so that changes have no second copy. */
     private static final long URGENT_STALL_TIMEOUT_MILLIS = 20_000;
@@ -35,6 +36,7 @@ final class ReplicaSelector {
 
     private final NodeContext context;
     private final Directory directory;
+    private final SiteMap sites;
     private final Map<Peer, Replica> replicas;
     private final Set<Peer> unsupportedPeers = new HashSet<>();
     private final TokenBucket dialBudget = new TokenBucket(CANDIDATE_DIALS_PER_SECOND, CANDIDATE_DIAL_BURST);
@@ -43,9 +45,10 @@ final class ReplicaSelector {
     private long lastGrowthMillis;
 
     /** {@code replicas} is a view of the peers that hold the log or were selected. */
-    ReplicaSelector(NodeContext context, Directory directory, Map<Peer, Replica> replicas) {
+    ReplicaSelector(NodeContext context, Directory directory, SiteMap sites, Map<Peer, Replica> replicas) {
         this.context = context;
         this.directory = directory;
+        this.sites = sites;
         this.replicas = replicas;
         startMillis = context.scheduler().getNow();
     }
@@ -94,7 +97,6 @@ final class ReplicaSelector {
                 .mapToLong(Peer::getLastFailedAttemptMillis)
                 .min()
                 .orElse(Scheduler.NEVER);
-        long ownHash = directory.getPeer(context.getServerName()).getNameHash();
         List<Peer> candidates = directory.getPeers().stream()
                 .filter(peer -> isEligible(peer) && (incumbents.contains(peer) || isReachable(peer, failedDialMillis)))
                 .sorted(Comparator.comparing((Peer peer) -> !isWorking(peer, timeoutMillis))
@@ -102,19 +104,16 @@ final class ReplicaSelector {
                         .thenComparing(peer -> context.settings().metered() && peer.isShared())
                         .thenComparing(peer -> !incumbents.contains(peer))
                         .thenComparing(Peer::isShared)
-                        .thenComparing(peer -> peer.getAddresses().isEmpty())
-                        .thenComparingLong(peer -> HashCommon.murmurHash3(peer.getNameHash() ^ ownHash)))
+                        .thenComparing(createRanking()))
                 .toList();
         Set<Peer> selection = new LinkedHashSet<>();
-        if (!context.settings().metered()) {
-            candidates.stream()
-                    .filter(peer -> peer.isShared()
-                            && !peer.isMetered()
-                            && (incumbents.contains(peer) || isWorking(peer, timeoutMillis))
-                            && admitCandidate(peer, incumbents))
-                    .findFirst()
-                    .ifPresent(selection::add);
-        }
+        // One replica is at another site, so that the loss of this whole site loses no account.
+        candidates.stream()
+                .filter(peer -> peer.isShared()
+                        && (incumbents.contains(peer) || isWorking(peer, timeoutMillis))
+                        && admitCandidate(peer, incumbents))
+                .findFirst()
+                .ifPresent(selection::add);
         for (Peer peer : candidates) {
             if (selection.size() < REPLICA_COUNT
                     && !selection.contains(peer)
@@ -124,6 +123,23 @@ final class ReplicaSelector {
             }
         }
         return selection;
+    }
+
+    /** Returns the servers at other sites that an earlier run has most probably selected. */
+    List<Peer> listLikelyRemotePeers() {
+        return directory.getPeers().stream()
+                .filter(peer -> peer.isShared() && !peer.isUnreachable() && isEligible(peer))
+                .sorted(Comparator.comparing(Peer::isMetered).thenComparing(createRanking()))
+                .limit(MAX_REMOTE_COUNT)
+                .toList();
+    }
+
+    /** A camp ranks low, because it is often offline, and a copy would cross its uplink too. */
+    private Comparator<Peer> createRanking() {
+        long ownHash = directory.getPeer(context.getServerName()).getNameHash();
+        return Comparator.comparing((Peer peer) -> peer.isShared() && sites.getSiteSize(peer) <= SiteMap.MAX_CAMP_SIZE)
+                .thenComparing(peer -> peer.getAddresses().isEmpty())
+                .thenComparingLong(peer -> HashCommon.murmurHash3(peer.getNameHash() ^ ownHash));
     }
 
     /**
@@ -150,14 +166,13 @@ final class ReplicaSelector {
                 && (connection.isLinkBusy() || connection.getBatchIntervalMillis() > 0);
     }
 
-    /** A metered link carries a log only if that has no other replica. */
+    /** A metered link carries a log only if no other replica is at another site. */
     private boolean permitsRoute(Peer peer, Set<Peer> selection) {
         if (!peer.isShared()) {
             return true;
         }
-        return (context.settings().metered() || peer.isMetered())
-                ? selection.isEmpty()
-                : selection.stream().filter(Peer::isShared).count() < MAX_REMOTE_COUNT;
+        return selection.stream().filter(Peer::isShared).count()
+                < (context.settings().metered() || peer.isMetered() ? 1 : MAX_REMOTE_COUNT);
     }
 
     private boolean admitCandidate(Peer peer, Set<Peer> incumbents) {

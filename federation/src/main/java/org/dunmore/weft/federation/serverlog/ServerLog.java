@@ -124,7 +124,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         scheduler = context.scheduler();
         store = context.store();
         roster = new ReplicaRoster(store);
-        selector = new ReplicaSelector(context, peers.getDirectory(), replicas);
+        selector = new ReplicaSelector(context, peers.getDirectory(), peers.getSites(), replicas);
         completeness = new LogCompleteness(context, peers.getDirectory(), recovery, roster);
         roomServers = new RoomServerSet(context, this::handlePeerChanged);
         recoveryKeys = new RecoveryKeys(store, () -> handleChange(RecordId.HEADER));
@@ -237,7 +237,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     @Override
     public boolean mayLackPasswords() {
-        return mayLackRows() && (peers.isStorageAvailable() || !hasReturnedRows());
+        return mayLackRows() && !hasReturnedRows();
     }
 
     /** Returns whether the first stage of {@link LogCompleteness} awaits only chunks. */
@@ -531,6 +531,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     /** The comparison of rooms dials the servers that it awaits, but it accepts a bundle, which carries no log. */
     private void contactAwaitedPeers() {
+        if (completeness.isIncomplete() && roster.listNames().isEmpty()) {
+            // If the whole site has lost its disks, the dials of all servers fill its links. These go first.
+            selector.listLikelyRemotePeers()
+                    .forEach(peer -> peers.getPlanner().requestConnection(peer, DialPriority.GAP));
+        }
         for (String name : completeness.listUnansweredNames()) {
             Peer peer = peers.getDirectory().findPeer(name);
             if (peer != null && peer.isConnected()) {
@@ -670,10 +675,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         }
 
         @Override
-        public boolean hasSiteCopy(long timeoutMillis) {
+        public boolean hasSiteCopy(long timeoutMillis, boolean includesUploads) {
             return streamSelected()
                     .anyMatch(replica -> !replica.peer.isShared()
-                            && replica.acceptsUploads()
+                            && (!includesUploads || replica.acceptsUploads())
                             && !replica.hasFailed()
                             && replica.getStalledMillis() < timeoutMillis);
         }

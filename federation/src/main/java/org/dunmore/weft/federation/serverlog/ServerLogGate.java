@@ -22,7 +22,7 @@ public interface ServerLogGate {
      */
     boolean mayLackRows();
 
-    /** Like {@link #mayLackRows}, but false on a full disk once the rows have returned, because the rooms then wait for space. */
+    /** Like {@link #mayLackRows}, but false once the rows have returned, although rooms may follow for hours. */
     default boolean mayLackPasswords() {
         return mayLackRows();
     }

@@ -18,13 +18,17 @@ final class LogCodec {
     static void encode(LogMessage message, ByteWriter out) {
         switch (message) {
             case LogMessage.ListLogs _ -> out.writeByte(88);
-            case LogMessage.LogList m ->
+            case LogMessage.LogList m -> {
                 writeQuota(
                         m.quota(),
                         out.writeByte(89)
                                 .writeList(
                                         m.revisions().entrySet(),
                                         (log, w) -> w.writeLong(log.getKey()).writeLong(log.getValue())));
+                if (m.mayHaveLostLogs()) {
+                    out.writeBoolean(true);
+                }
+            }
             case LogMessage.Compare m ->
                 m.startId()
                         .write(out.writeByte(90).writeLong(m.logId()))
@@ -69,7 +73,8 @@ final class LogCodec {
             case 89 ->
                 new LogMessage.LogList(
                         readMap(in, LogMessage.LogList.MAX_LOG_COUNT, "log count", ByteReader::readLong),
-                        readQuota(in));
+                        readQuota(in),
+                        in.getRemaining() > 0 && in.readBoolean());
             case 90 ->
                 new LogMessage.Compare(
                         in.readLong(),

@@ -236,6 +236,12 @@ public final class SimulatedServer {
         restoreDisk(new Snapshot(new MemoryStore()));
     }
 
+    /** Like {@link #wipeDisk}, but the server knows of the loss at its start, as a real one does from its empty directory. */
+    public void emptyDirectory() {
+        wipeDisk();
+        new DataLoss(DataLoss.Cause.EMPTY_DIRECTORY, simulation.getNowMillis()).writeTo(store);
+    }
+
     /** Installs a key of the next generation. */
     public void replaceKey() {
         requireStopped();

@@ -3,6 +3,8 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 
@@ -10,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ReplicaSelectionTest {
     @Test
     void logsOfServersThatStartTogetherDoNotCrowdTheSeeds() {
-        Simulation simulation = createSites(4, 20);
+        Simulation simulation = createSites(4, 20, 4_000_000);
         for (SimulatedServer server : simulation.getServers()) {
             server.setCpuCostFactor(3);
             server.start();
@@ -30,7 +32,7 @@ class ReplicaSelectionTest {
 
     @Test
     void soleReplicaWithoutSpaceForChunksStillGetsRows() {
-        Simulation simulation = createSites(1, 2);
+        Simulation simulation = createSites(1, 2, 4_000_000);
         simulation.startServers();
         LogOwner owner = new LogOwner(simulation, simulation.getServer(0));
         SimulatedServer replica = simulation.getServer(1);
@@ -51,8 +53,89 @@ class ReplicaSelectionTest {
         owner.awaitReplication(70_000);
     }
 
-    /** Returns servers that have not started, at sites with links of 4 Mbit/s between them. */
-    private static Simulation createSites(int siteCount, int siteSize) {
+    /** The directory takes longer over such links than the first answers, and one server that holds no log stays absent. */
+    @Test
+    void wipedSiteRegainsEveryAccountBeforeItAcceptsPasswords() {
+        Simulation simulation = createSites(4, 16, 300_000);
+        List<LogOwner> owners = writeRows(simulation, simulation.getServers().subList(48, 64));
+        simulation.getServers().subList(3, 48).stream()
+                .filter(server ->
+                        server.getNode().getLogHost().getBytesByOwner().isEmpty())
+                .findFirst()
+                .orElseThrow()
+                .cutPower();
+
+        wipeServers(owners);
+
+        for (int second = 0; second < 60; second++) {
+            simulation.runFor(1000);
+            assertThat(owners)
+                    .allMatch(owner -> owner.getLog().mayLackPasswords()
+                            || !owner.readRows().isEmpty());
+        }
+        assertThat(owners).noneMatch(owner -> owner.getLog().mayLackRows());
+        assertThat(owners).allMatch(owner -> owner.getLog().mayRowsReturn());
+    }
+
+    @Test
+    void passwordsReturnBeforeRooms() {
+        Simulation simulation = createSites(2, 3, 256_000);
+        List<LogOwner> owners = writeRows(simulation, simulation.getServers().subList(3, 6));
+        LogOwner owner = owners.getFirst();
+        RoomId roomId = simulation.awaitResult(simulation.getUser(3).createRoom("invite"));
+        EventId lastId = simulation.awaitResult(simulation.getUser(3).sendMessages(roomId, 10_000, 200));
+        owner.awaitReplication(600_000);
+
+        wipeServers(owners);
+
+        simulation.runUntil(() -> !owner.getLog().mayLackPasswords(), 15_000, () -> "passwords still wait");
+        assertThat(owner.readRows()).isNotEmpty();
+        assertThat(owner.server().hasEvent(roomId, lastId)).isFalse();
+        simulation.runUntil(() -> owner.server().hasEvent(roomId, lastId), 300_000, () -> "the room is lost");
+    }
+
+    @Test
+    void meteredSiteSendsItsRowsButNoRoomsToAnotherSite() {
+        Simulation simulation = createSites(2, 3, 256_000);
+        List<SimulatedServer> site = simulation.getServers().subList(3, 6);
+        site.forEach(server -> server.setMetered(true));
+        List<LogOwner> owners = writeRows(simulation, site);
+        RoomId roomId = simulation.awaitResult(simulation.getUser(3).createRoom("invite"));
+        simulation.awaitResult(simulation.getUser(3).sendMessages(roomId, 1000, 200));
+        LogOwner owner = owners.getFirst();
+        owner.awaitReplication(130_000);
+        assertThat(owner.listHolders())
+                .hasSize(3)
+                .allMatch(holder -> site.contains(holder) == owner.getHostedBytes(holder) > 10_000);
+
+        wipeServers(owners);
+
+        simulation.runUntil(
+                () -> owners.stream().noneMatch(wiped -> wiped.readRows().isEmpty()), 60_000, () -> "a row is lost");
+    }
+
+    /** Starts all servers, and replicates one row of each of {@code servers}. */
+    private static List<LogOwner> writeRows(Simulation simulation, List<SimulatedServer> servers) {
+        simulation.startServers();
+        simulation.runFor(60_000);
+        List<LogOwner> owners =
+                servers.stream().map(server -> new LogOwner(simulation, server)).toList();
+        owners.forEach(owner -> owner.putRows(0, 1, "account"));
+        owners.forEach(owner -> owner.awaitReplication(130_000));
+        simulation.runFor(70_000);
+        return owners;
+    }
+
+    private static void wipeServers(List<LogOwner> owners) {
+        for (LogOwner owner : owners) {
+            owner.server().kill();
+            owner.server().emptyDirectory();
+        }
+        owners.forEach(owner -> owner.server().start());
+    }
+
+    /** Returns servers that have not started, at sites with a link between each two. */
+    private static Simulation createSites(int siteCount, int siteSize, int bitsPerSecond) {
         Simulation simulation = new Simulation(1, siteCount * siteSize);
         List<SimulatedServer> servers = simulation.getServers();
         servers.forEach(server -> server.setSite("site-" + server.getIndex() / siteSize));
@@ -63,7 +146,7 @@ class ReplicaSelectionTest {
                         .addLink(
                                 servers.subList(first, first + siteSize),
                                 servers.subList(second, second + siteSize),
-                                4_000_000,
+                                bitsPerSecond,
                                 100,
                                 0);
             }

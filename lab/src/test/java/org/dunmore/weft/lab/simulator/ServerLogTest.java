@@ -259,7 +259,7 @@ class ServerLogTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void oneReplicaIsAtAnotherSiteUnlessTheServerIsMetered(boolean metered) {
+    void oneReplicaIsAtAnotherSite(boolean metered) {
         simulation.getServers().forEach(other -> other.setSite(other.getIndex() < 3 ? "hub" : "camp"));
         server.setMetered(metered);
 
@@ -268,7 +268,7 @@ class ServerLogTest {
         assertThat(owner.listHolders())
                 .hasSize(3)
                 .filteredOn(holder -> holder.getIndex() < 3)
-                .hasSize(metered ? 0 : 1);
+                .hasSize(1);
     }
 
     @Test
@@ -662,7 +662,8 @@ class ServerLogTest {
         simulation.startServers();
         simulation.runFor(10_000);
         owner.putRows(0, 1, "first");
-        owner.awaitReplication(30_000);
+        // A metered link carries one write a minute.
+        owner.awaitReplication(server.isMetered() ? 90_000 : 30_000);
     }
 
     private RoomId createRoom(int messageCount) {

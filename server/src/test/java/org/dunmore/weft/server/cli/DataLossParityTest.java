@@ -298,7 +298,8 @@ class DataLossParityTest extends FederationFixture {
             JsonNode log =
                     federation.createAdminClient(serverName).get("/status").path("server_log");
             return log.at("/replicas/0/current").asBoolean(false)
-                    && log.path("uncopied_records").isEmpty();
+                    && log.path("uncopied_records").isEmpty()
+                    && log.path("unarchived_uploads").asInt() == 0;
         });
     }
 }
