@@ -49,6 +49,10 @@ final class PageSizes {
         return Math.clamp(Math.min(readableBytes, permittedBytes), MIN_BYTES, MAX_BYTES);
     }
 
+    long getNowMillis() {
+        return time.getMonotonicMillis();
+    }
+
     /** Records a response of {@code byteCount} bytes that left a backlog. */
     void recordPage(Viewer viewer, int byteCount) {
         pagesByViewer.putLast(viewer, new SentPage(byteCount, time.getMonotonicMillis()));

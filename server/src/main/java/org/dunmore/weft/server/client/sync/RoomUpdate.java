@@ -185,48 +185,78 @@ final class RoomUpdate {
     }
 
     /**
-     * Reads the events that follow {@code since}, in log order.
-     *
-     * @param maxBytes the page ends at the next chunk boundary after this size, and at once after twice this size
-     * @param deadlineNanos the page ends at the next chunk boundary after this value of {@link System#nanoTime}
+     * Reads the events that follow {@code since}, in log order and in slices. It ends at the next chunk boundary after
+     * {@code maxBytes}, and at once after twice that size.
      */
-    void readPage(RoomCursor since, int maxBytes, long deadlineNanos) {
-        int startPosition = since.position();
-        HeldEdits edits = new HeldEdits(reader.view(), getHeldEndPosition(since));
-        int retractionIndex = readRetractions(since, edits, maxBytes, true);
-        Retractions retractions = reader.view().getRetractions();
-        // A cursor that passed a lifted event ahead of its retraction would get that event twice.
-        int endPosition = retractionIndex < retractions.getCount() || retractions.isLiftPending()
-                ? startPosition
-                : Math.min(reader.access().getEndPosition(), startPosition + MAX_PAGE_LENGTH);
-        int position = startPosition;
-        while (position < endPosition) {
-            if (position % RenderCache.CHUNK_LENGTH == 0 && addWholeChunk(position, edits, 2 * maxBytes - byteCount)) {
-                position += RenderCache.CHUNK_LENGTH;
-            } else if (isRedaction(room.getEvent(position)) && !edits.indexSlice()) {
-                break;
-            } else {
-                addEvent(position++, getHeldEndPosition(since), edits);
-            }
-            boolean isBoundary = position % RenderCache.CHUNK_LENGTH == 0;
-            boolean isLate = isBoundary
-                    && position - startPosition >= RenderCache.CHUNK_LENGTH
-                    && System.nanoTime() - deadlineNanos > 0;
+    final class PageReader {
+        private final RoomCursor since;
+        private final int maxBytes;
+        private final HeldEdits edits;
+        private final int retractionIndex;
+        private final int endPosition;
+        private final int frontier = room.getCurrentFrontier();
+        private int position;
 
-            if (byteCount > 2 * maxBytes
-                    || omittedByteCount >= HistoryScan.MAX_PAGE_BYTES
-                    || isLate
-                    || (isBoundary && byteCount > maxBytes)) {
-                break;
-            }
+        PageReader(RoomCursor since, int maxBytes) {
+            this.since = since;
+            this.maxBytes = maxBytes;
+            position = since.position();
+            edits = new HeldEdits(reader.view(), getHeldEndPosition(since));
+            retractionIndex = readRetractions(since, edits, maxBytes, true);
+            endPosition = hasPendingRetraction()
+                    ? position
+                    : Math.min(reader.access().getEndPosition(), position + MAX_PAGE_LENGTH);
         }
-        previousBatch = HistoryToken.fromLogPosition(startPosition);
-        state.addMissingState(since.state(), startPosition);
-        IntSet shownPositions = StateUpdate.collectStatePositions(timeline);
-        chunks.forEach(chunk -> shownPositions.addAll(chunk.shownStatePositions()));
-        state.addPage(stateRows, position, shownPositions);
-        addLazyMembers(since.state(), startPosition);
-        cursor = new RoomCursor(position, retractionIndex, state.renderEvents(), updateGap(since));
+
+        /** Returns false if it has stopped at the first chunk boundary after {@code deadlineNanos}, with space left. */
+        boolean readSlice(long deadlineNanos) {
+            int startPosition = position;
+            while (position < endPosition) {
+                if (position % RenderCache.CHUNK_LENGTH == 0
+                        && addWholeChunk(position, edits, 2 * maxBytes - byteCount)) {
+                    position += RenderCache.CHUNK_LENGTH;
+                } else if (isRedaction(room.getEvent(position)) && !edits.indexSlice()) {
+                    break;
+                } else {
+                    addEvent(position++, getHeldEndPosition(since), edits);
+                }
+                boolean isBoundary = position % RenderCache.CHUNK_LENGTH == 0;
+                if (byteCount > 2 * maxBytes
+                        || omittedByteCount >= HistoryScan.MAX_PAGE_BYTES
+                        || (isBoundary && byteCount > maxBytes)) {
+                    break;
+                }
+                if (isBoundary
+                        && position - startPosition >= RenderCache.CHUNK_LENGTH
+                        && System.nanoTime() - deadlineNanos > 0) {
+                    return position >= endPosition;
+                }
+            }
+            return true;
+        }
+
+        /** Returns whether the next events need no fetch, and the room shows them by the same rules as the earlier ones. */
+        boolean canContinue() {
+            return frontier == room.getCurrentFrontier()
+                    && !hasPendingRetraction()
+                    && !room.getEvent(position).isEvicted();
+        }
+
+        void finishPage() {
+            previousBatch = HistoryToken.fromLogPosition(since.position());
+            state.addMissingState(since.state(), since.position());
+            IntSet shownPositions = StateUpdate.collectStatePositions(timeline);
+            chunks.forEach(chunk -> shownPositions.addAll(chunk.shownStatePositions()));
+            state.addPage(stateRows, position, shownPositions);
+            addLazyMembers(since.state(), since.position());
+            cursor = new RoomCursor(position, retractionIndex, state.renderEvents(), updateGap(since));
+        }
+
+        /** A cursor that passed a lifted event ahead of its retraction would get that event twice. */
+        private boolean hasPendingRetraction() {
+            Retractions retractions = reader.view().getRetractions();
+            return retractionIndex < retractions.getCount() || retractions.isLiftPending();
+        }
     }
 
     /** Limits the timeline if events that an earlier response omitted may now be readable. Returns the next gap's end. */

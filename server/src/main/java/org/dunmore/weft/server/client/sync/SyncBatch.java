@@ -41,6 +41,9 @@ final class SyncBatch {
     /** Bounds the indexing for a room that {@link #skipsWithOthers}, whose earlier events may be unindexed too. */
     private static final long MAX_SHORT_SKIP_NANOS = 10 * WorkQueue.TURN_NANOS;
 
+    /** A page takes no further slice after this time, for which it delays the events of the response's other rooms. */
+    private static final long MAX_PAGE_MILLIS = 200;
+
     /** The number of {@link UserRooms} that one response checks. */
     private static final int MAX_CHECKED_ROOMS = 64;
 
@@ -56,6 +59,7 @@ final class SyncBatch {
     private final boolean skipsBacklogs;
     private final boolean resendsState;
     private final int maxPageBytes;
+    private final long pageDeadlineMillis;
     private final long changeNumber;
     private final long streamPosition;
     private final IntIterator unplannedRoomNumbers;
@@ -69,6 +73,7 @@ final class SyncBatch {
 
     private final UnreadCounter.Budget countBudget = new UnreadCounter.Budget();
 
+    private @Nullable Page unfinishedPage;
     private long deadlineNanos;
     private long latestJoinTimestamp;
     private int checkedRoomCount;
@@ -77,6 +82,8 @@ final class SyncBatch {
     private long skippableEventCount;
 
     private boolean hasBacklog;
+
+    private record Page(PlannedRoom planned, RoomReader reader, RoomUpdate update, RoomUpdate.PageReader pageReader) {}
 
     private record PlannedRoom(SyncRoom room, SyncOptions options, RoomProgress progress, int backlog) {
         /** Returns whether a window would be shorter than the backlog, which alone is too short to be skipped. */
@@ -108,6 +115,7 @@ final class SyncBatch {
         maxPageBytes = skipsBacklogs
                 ? RoomUpdate.TYPICAL_CHUNK_BYTES
                 : services.pageSizes().getMaxBytes(viewer);
+        pageDeadlineMillis = services.pageSizes().getNowMillis() + MAX_PAGE_MILLIS;
         latestJoinTimestamp = since.latestJoinTimestamp();
         checkedRoomCount = since.checkedRoomCount();
         changeNumber = registry.getChangeLog().issueNumber();
@@ -133,12 +141,14 @@ final class SyncBatch {
     boolean readSlice(boolean endsEarly) {
         deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
         boolean isFirstStep = true;
-        while (unplannedRoomNumbers.hasNext() || !plannedRooms.isEmpty()) {
-            if (!isFirstStep && isLate() && !defersRemainingRooms(endsEarly)) {
+        while (unfinishedPage != null || unplannedRoomNumbers.hasNext() || !plannedRooms.isEmpty()) {
+            if (!isFirstStep && isLate() && (unfinishedPage != null || !defersRemainingRooms(endsEarly))) {
                 return false;
             }
             isFirstStep = false;
-            if (unplannedRoomNumbers.hasNext()) {
+            if (unfinishedPage != null) {
+                resumePage(unfinishedPage, endsEarly);
+            } else if (unplannedRoomNumbers.hasNext()) {
                 int roomNumber = unplannedRoomNumbers.nextInt();
                 if (registry.hasRoom(roomNumber)) {
                     planRoom(registry.getRoom(roomNumber));
@@ -177,7 +187,7 @@ final class SyncBatch {
     }
 
     int getByteCount() {
-        return response.byteCount;
+        return response.byteCount + (unfinishedPage == null ? 0 : unfinishedPage.update.getByteCount());
     }
 
     boolean isEmpty() {
@@ -251,11 +261,15 @@ final class SyncBatch {
         }
     }
 
-    /** A backlog that reaches into evicted history delays only its own room. */
     private void readRoomOrAwaitFetch(PlannedRoom planned) {
         registry.recordRoom(user, planned.room.view().getRoom());
+        runOrAwaitFetch(planned, () -> readRoom(planned));
+    }
+
+    /** A backlog that reaches into evicted history delays only its own room. */
+    private void runOrAwaitFetch(PlannedRoom planned, Runnable read) {
         try {
-            readRoom(planned);
+            read.run();
         } catch (EvictedContentException e) {
             keepRoomPending(planned);
             e.runAfterFetch(user::scheduleWake);
@@ -396,13 +410,42 @@ final class SyncBatch {
         if (freeBytes <= 0 && !skipsWithOthers) {
             deferRoom(planned);
         } else if (isPaged && !planned.options.resendsRoom()) {
-            update.readPage(cursor, maxBytes, deadlineNanos);
-            addUpdate(planned, reader, update);
+            continuePage(new Page(planned, reader, update, update.new PageReader(cursor, maxBytes)));
         } else if (update.skipToWindow(cursor, endPosition, maxBytes, skipDeadlineNanos)) {
             addUpdate(planned, reader, update);
         } else {
             deferRoom(planned);
         }
+    }
+
+    private void continuePage(Page page) {
+        if (page.pageReader.readSlice(deadlineNanos)) {
+            finishPage(page);
+        } else {
+            unfinishedPage = page;
+        }
+    }
+
+    /** A page spans slices, because the client would otherwise need a round trip for each slice of a slow server. */
+    private void resumePage(Page page, boolean endsEarly) {
+        unfinishedPage = null;
+        if (page.reader.getRoom().isDeleted()) {
+            return;
+        }
+        runOrAwaitFetch(page.planned, () -> {
+            if (!endsEarly
+                    && services.pageSizes().getNowMillis() < pageDeadlineMillis
+                    && page.pageReader.canContinue()) {
+                continuePage(page);
+            } else {
+                finishPage(page);
+            }
+        });
+    }
+
+    private void finishPage(Page page) {
+        page.pageReader.finishPage();
+        addUpdate(page.planned, page.reader, page.update);
     }
 
     private void addUpdate(PlannedRoom planned, RoomReader reader, RoomUpdate update) {

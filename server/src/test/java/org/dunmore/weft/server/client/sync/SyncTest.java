@@ -185,6 +185,19 @@ class SyncTest extends TwoServerRoom {
         return alice.startRequest("/sync?timeout=30000&since=" + token);
     }
 
+    /** The reader's own messages are rendered one by one, which takes many slices. The server's clock stands still. */
+    @Test
+    void pageIsLimitedByItsSizeAndNotByOneSlice() {
+        SyncClient client = new SyncClient(alice, room);
+        List<String> expected = alice.sendTexts(room, "own", 8000);
+
+        client.syncOnce();
+
+        assertThat(client.timeline.toString().length()).isBetween(PageSizes.MIN_BYTES, 2 * PageSizes.MIN_BYTES);
+        client.catchUp();
+        assertThat(client.getTexts()).isEqualTo(expected);
+    }
+
     @Test
     void backlogOfOneRoomDoesNotDelayAnother() {
         RoomId quietRoom = creator.createRoom(alice);
