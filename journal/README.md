@@ -132,6 +132,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [encryption-across-splits](encryption-across-splits.md): Replicated keys, so that encryption works in a split.
 - [keys-after-data-loss](keys-after-data-loss.md): Room keys and devices after a wipe or a rollback.
 - [reports](reports.md): Status reports and user lists from all servers.
+- [reported-redactions](reported-redactions.md): Hiding redacted texts on a server that has left.
+- [bridge-periods](bridge-periods.md): Storing when a bridge had a joined user.
 - [seen-messages](seen-messages.md): "Read by" for messages beyond a receipt.
 - [addressees-and-logouts](addressees-and-logouts.md): Who gets the key of a waiting message, and logouts without a connection.
 - [web-client](web-client.md): One store, and the server's order.
