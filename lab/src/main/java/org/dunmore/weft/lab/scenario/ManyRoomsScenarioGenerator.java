@@ -12,7 +12,7 @@ final class ManyRoomsScenarioGenerator extends FieldScenario {
 
     ManyRoomsScenarioGenerator(long seed) {
         super(seed, "many-rooms", 0.5);
-        int siteCount = random.nextInt(8, 17);
+        int siteCount = random.nextInt(5, 11);
         for (int index = 0; index < siteCount; index++) {
             var _ = addSite("camp-" + index, random.nextInt(3, 6));
             double upMbit = drawLogUniform(random, MIN_UPLINK_MBIT, MAX_UPLINK_MBIT);
@@ -25,8 +25,8 @@ final class ManyRoomsScenarioGenerator extends FieldScenario {
         source.withObjectProperty("traffic").put("room_zipf", 0.5);
 
         // At its floor, the load takes this share of the thinnest uplink.
-        double linkShare = random.nextDouble(0.08, 0.16);
-        addLoad(linkShare * countLiveMessages(MIN_UPLINK_MBIT) * siteCount / MEAN_CROSSING_COUNT, 60);
+        double linkShare = random.nextDouble(0.08, 0.2);
+        addLoad(linkShare * countLiveMessages(MIN_UPLINK_MBIT) * siteCount / MEAN_CROSSING_COUNT, 40);
         addFinalAwait();
     }
 }
