@@ -70,6 +70,9 @@ final class Dialer {
         long securingSinceMillis;
         int roundTripMillis;
 
+        /** How long TLS may take in all, in the phase {@link Phase#SECURING_LATE}. */
+        long lateDurationMillis;
+
         /** Until when an answer is accepted, if that is after the timeout. */
         long endMillis;
 
@@ -263,11 +266,11 @@ final class Dialer {
                 scheduleTimeout(dial, dial.endMillis - scheduler.getNow());
             } else if (phase == Phase.SECURING
                     && !dial.isFallback()
-                    && timeoutMillis < getLateHandshakeMillis(dial.peer)) {
-                long remainingMillis = getLateHandshakeMillis(dial.peer) - timeoutMillis;
+                    && timeoutMillis < findLateDurationMillis(dial.peer)) {
+                dial.lateDurationMillis = findLateDurationMillis(dial.peer);
                 reportFailure(dial);
                 dial.phase = Phase.SECURING_LATE;
-                scheduleTimeout(dial, remainingMillis);
+                scheduleTimeout(dial, dial.lateDurationMillis - timeoutMillis);
             } else {
                 abortDial(dial);
                 reportFailure(dial);
@@ -275,12 +278,18 @@ final class Dialer {
         });
     }
 
-    /** Halves with each late handshake, so that they are few, and one from a cut does not keep another from finishing. */
-    private long getLateHandshakeMillis(Peer peer) {
-        return MAX_LATE_HANDSHAKE_MILLIS
-                >> getDials(peer).stream()
-                        .filter(dial -> dial.phase == Phase.SECURING_LATE)
-                        .count();
+    /**
+     * Returns the longest duration, of {@link #MAX_LATE_HANDSHAKE_MILLIS} and its halves, that no late handshake of {@code peer}
+     * has. So they are few, and one that a cut has stalled does not keep another from finishing.
+     */
+    private long findLateDurationMillis(Peer peer) {
+        List<Long> usedMillis =
+                getDials(peer).stream().map(dial -> dial.lateDurationMillis).toList();
+        long millis = MAX_LATE_HANDSHAKE_MILLIS;
+        while (usedMillis.contains(millis)) {
+            millis /= 2;
+        }
+        return millis;
     }
 
     private boolean mayExtend(Dial dial) {

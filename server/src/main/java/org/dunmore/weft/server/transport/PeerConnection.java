@@ -177,8 +177,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
 
     /** Resets the connection without a notification. */
     void abortConnection() {
-        if (!closed) {
-            segments.recordClose();
+        ServerCertificate peer = codec == null ? null : codec.getPeer();
+        if (!closed && peer != null) {
+            segments.recordClose(peer.name(), tlsStartMicros);
         }
         closed = true;
         Sockets.closeAtOnce(channel);

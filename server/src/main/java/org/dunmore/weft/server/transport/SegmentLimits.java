@@ -21,19 +21,18 @@ final class SegmentLimits {
     /** Fits an IPv4 MTU of 576. */
     static final int LAST_LIMIT_BYTES = 536;
 
-    /** A cut can stall one connection in the same way. */
-    private static final int MIN_STALL_COUNT = 2;
+    /** A black hole stalls the next connection too, as soon as it repeats the data. */
+    private static final long MAX_STALL_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(60);
 
     private static final long LIFETIME_MICROS = TimeUnit.MINUTES.toMicros(10);
-    private static final int MAX_ADDRESS_COUNT = 4096;
+    private static final int MAX_ENTRY_COUNT = 4096;
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLimits.class);
 
-    private record Entry(int limitBytes, int stallCount, long changedMicros) {}
-
-    private static final Entry ABSENT = new Entry(UNLIMITED, 0, 0);
+    private record Limit(int segmentBytes, long startMicros) {}
 
     private final LongSupplier clockMicros;
-    private final SequencedMap<InetAddress, Entry> entries = new LinkedHashMap<>();
+    private final SequencedMap<InetAddress, Limit> limitsByAddress = new LinkedHashMap<>();
+    private final SequencedMap<String, Long> stallMicrosByPeer = new LinkedHashMap<>();
 
     SegmentLimits(LongSupplier clockMicros) {
         this.clockMicros = clockMicros;
@@ -41,22 +40,31 @@ final class SegmentLimits {
 
     /** Returns the largest segment for a new connection with {@code address}, or {@link #UNLIMITED}. */
     int getLimitBytes(InetAddress address) {
-        return findEntry(address).limitBytes;
+        Limit limit = limitsByAddress.get(address);
+        return limit == null || clockMicros.getAsLong() - limit.startMicros >= LIFETIME_MICROS
+                ? UNLIMITED
+                : limit.segmentBytes;
     }
 
-    /** Records that a connection with segments of {@code segmentBytes} has ended before its first full one was acknowledged. */
-    void recordStall(InetAddress address, int segmentBytes) {
-        Entry entry = findEntry(address);
-        if (entry.stallCount + 1 < MIN_STALL_COUNT) {
-            putEntry(address, entry.limitBytes, entry.stallCount + 1);
+    /**
+     * Records that a connection with segments of {@code segmentBytes} has ended while TCP repeated its largest one. A cut
+     * can do that once, so it counts only if the connection was opened after the same peer's last stall.
+     */
+    void recordStall(String peerName, InetAddress address, int segmentBytes, long openedMicros) {
+        long nowMicros = clockMicros.getAsLong();
+        Long formerMicros = stallMicrosByPeer.remove(peerName);
+        if (formerMicros == null
+                || openedMicros < formerMicros
+                || nowMicros - formerMicros > MAX_STALL_INTERVAL_MICROS) {
+            putEntry(stallMicrosByPeer, peerName, nowMicros);
         } else if (segmentBytes > LAST_LIMIT_BYTES) {
             lowerLimit(address, segmentBytes > FIRST_LIMIT_BYTES ? FIRST_LIMIT_BYTES : LAST_LIMIT_BYTES);
         }
     }
 
     /** Records that a connection has ended on which a full segment was acknowledged. */
-    void recordDelivery(InetAddress address) {
-        entries.computeIfPresent(address, (_, entry) -> new Entry(entry.limitBytes, 0, entry.changedMicros));
+    void recordDelivery(String peerName) {
+        stallMicrosByPeer.remove(peerName);
     }
 
     void lowerLimit(InetAddress address, int limitBytes) {
@@ -64,18 +72,13 @@ final class SegmentLimits {
                 "Limiting TCP segments to {} bytes for {}: larger packets were lost, so the path may have a small MTU and drop ICMP",
                 limitBytes,
                 address.getHostAddress());
-        putEntry(address, limitBytes, 0);
+        putEntry(limitsByAddress, address, new Limit(limitBytes, clockMicros.getAsLong()));
     }
 
-    private Entry findEntry(InetAddress address) {
-        Entry entry = entries.get(address);
-        return entry == null || clockMicros.getAsLong() - entry.changedMicros >= LIFETIME_MICROS ? ABSENT : entry;
-    }
-
-    private void putEntry(InetAddress address, int limitBytes, int stallCount) {
-        entries.putLast(address, new Entry(limitBytes, stallCount, clockMicros.getAsLong()));
-        if (entries.size() > MAX_ADDRESS_COUNT) {
-            entries.pollFirstEntry();
+    private static <K, V> void putEntry(SequencedMap<K, V> map, K key, V value) {
+        map.putLast(key, value);
+        if (map.size() > MAX_ENTRY_COUNT) {
+            map.pollFirstEntry();
         }
     }
 }

@@ -19,11 +19,13 @@ final class SegmentMonitor {
     private final InetAddress address;
     private long writtenBytes;
 
-    /** The socket's segment size at the last write that was compared with it. */
-    private int segmentBytes = SegmentLimits.LAST_LIMIT_BYTES;
+    /** The largest segment that a write has produced, or at first a size that every path carries. */
+    private int largestBytes = SegmentLimits.LAST_LIMIT_BYTES;
 
-    /** The offset in the stream at which the first write of a full segment has one. */
-    private long fullSegmentEndOffset = NONE;
+    /** The offset in the stream at which the first such segment ends. */
+    private long largestEndOffset = NONE;
+
+    private boolean isLargestFull;
 
     SegmentMonitor(Channel channel, SegmentLimits limits) {
         this.channel = channel;
@@ -32,24 +34,27 @@ final class SegmentMonitor {
     }
 
     void recordWrite(int byteCount) {
-        if (fullSegmentEndOffset == NONE && byteCount >= segmentBytes && channel.isOpen()) {
-            segmentBytes = TcpInfo.read(channel).segmentBytes();
-            fullSegmentEndOffset = byteCount >= segmentBytes ? writtenBytes + segmentBytes : NONE;
+        if (!isLargestFull && byteCount > largestBytes && channel.isOpen()) {
+            int segmentBytes = TcpInfo.read(channel).segmentBytes();
+            isLargestFull = byteCount >= segmentBytes;
+            largestBytes = Math.min(byteCount, segmentBytes);
+            largestEndOffset = writtenBytes + largestBytes;
         }
         writtenBytes += byteCount;
     }
 
-    /** Call it before the socket closes. */
-    void recordClose() {
-        if (writtenBytes <= SegmentLimits.LAST_LIMIT_BYTES || !channel.isOpen()) {
+    /** Call it before the socket of a secured connection closes. A stall is a timeout of its largest segment so far. */
+    void recordClose(String peerName, long openedMicros) {
+        if (largestEndOffset == NONE || !channel.isOpen()) {
             return;
         }
         TcpInfo info = TcpInfo.read(channel);
-        if (info.acknowledgedBytes() >= fullSegmentEndOffset) {
-            limits.recordDelivery(address);
-        } else if (info.retransmissionCount() > 0
-                && writtenBytes - info.acknowledgedBytes() > SegmentLimits.LAST_LIMIT_BYTES) {
-            limits.recordStall(address, info.segmentBytes());
+        long unacknowledgedBytes = largestEndOffset - info.acknowledgedBytes();
+        // TCP may have joined that write to a shorter one before it.
+        if (info.timeoutCount() > 0 && unacknowledgedBytes > 0 && unacknowledgedBytes < 2L * largestBytes) {
+            limits.recordStall(peerName, address, info.segmentBytes(), openedMicros);
+        } else if (isLargestFull && unacknowledgedBytes <= 0) {
+            limits.recordDelivery(peerName);
         }
     }
 

@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
  * Fields of Linux's {@code struct tcp_info}. Netty's {@code EpollTcpInfo} ends before most of them.
  *
  * @param deliveryRate the bytes a second that the peer acknowledged in about the last round trip
+ * @param timeoutCount the retransmission timeouts since new data was last acknowledged
  * @param deliveredBytes {@code acknowledgedBytes} and the packets that are acknowledged selectively
  */
 record TcpInfo(
@@ -22,7 +23,7 @@ record TcpInfo(
         long deliveredBytes,
         int outOfOrderPacketCount,
         int segmentBytes,
-        int retransmissionCount) {
+        int timeoutCount) {
     private static final RawUnixChannelOption OPTION =
             new RawUnixChannelOption("RAW_TCP_INFO", TcpOptions.IPPROTO_TCP, 11, 232);
 
@@ -49,6 +50,6 @@ record TcpInfo(
                 info.getLong(120) + (long) info.getInt(28) * info.getInt(16),
                 info.getInt(224),
                 info.getInt(16),
-                info.getInt(100));
+                Byte.toUnsignedInt(info.get(2)));
     }
 }

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -31,14 +32,33 @@ class SegmentLimitsTest {
     void stallsWithDeliveriesBetweenThemSetNoLimit() {
         for (int count = 0; count < 10; count++) {
             recordStalls(1, 1448);
-            limits.recordDelivery(ADDRESS);
+            limits.recordDelivery("peer");
         }
+        assertThat(limits.getLimitBytes(ADDRESS)).isEqualTo(SegmentLimits.UNLIMITED);
+    }
+
+    @Test
+    void cutThatStallsSeveralConnectionsToOneAddressSetsNoLimit() {
+        nowMicros = 1000;
+        for (String peerName : List.of("first", "second", "third", "first")) {
+            limits.recordStall(peerName, ADDRESS, 1448, 0);
+        }
+        assertThat(limits.getLimitBytes(ADDRESS)).isEqualTo(SegmentLimits.UNLIMITED);
+    }
+
+    @Test
+    void stallsInTwoCutsSetNoLimit() {
+        recordStalls(1, 1448);
+        nowMicros += TimeUnit.SECONDS.toMicros(60);
+        recordStalls(1, 1448);
         assertThat(limits.getLimitBytes(ADDRESS)).isEqualTo(SegmentLimits.UNLIMITED);
     }
 
     private void recordStalls(int stallCount, int segmentBytes) {
         for (int count = 0; count < stallCount; count++) {
-            limits.recordStall(ADDRESS, segmentBytes);
+            long openedMicros = ++nowMicros;
+            nowMicros += TimeUnit.SECONDS.toMicros(3);
+            limits.recordStall("peer", ADDRESS, segmentBytes, openedMicros);
         }
     }
 }
