@@ -15,6 +15,8 @@ The three report endpoints got 404, an ignored user still highlighted and invite
 After a heal, a report can arrive before the reporter's join and the reported event. Checking on arrival would lose it, so it is stored, and checked when it is shown.
 The browser test found that a report which returned from the server log after a restore was listed but never announced. The notifier now listens for returned rows too.
 
+The first limits were for each room. A hostile server that knew 3,000 room IDs could then have put 1.2 GB into the server log, so they now count all rooms.
+
 A report of a whole room may concern its moderators, so they do not see the reporter. The stored ID hashes the reporter, which a moderator could test against each member, so they get another ID.
 
 ## Ignored users

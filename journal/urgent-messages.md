@@ -15,7 +15,7 @@ The import looks for the property's name only after a quotation mark and at dots
 **Acknowledgements** are reactions, so that every client can send one and nothing new must be replicated. Receipts were the alternative, but they mean "was on the screen", and large rooms exchange only their counts.
 The relation index lists an event's children by position, so finding one user's reaction among 6,000 would read and parse all of them for every user who opens the page. A second index by event and sender makes that one look-up.
 
-**The server lists a user's open orders.** The page's sync skips ahead after 1,000 events, which is exactly the heal in which an order arrives.
+**The server lists a user's open orders.** The page's sync skips ahead after 1,000 events, which is exactly the heal in which an order arrives. Every page asks again after each such skip, so the index holds each order's ID and sender, and the heap the rooms that have any: an acknowledged order costs no read of the log.
 
 **Which servers lack it** reuses the query for holders, whose answer already was a set of name hashes. That query takes up to 14 s just after a cut, so the endpoint waits 2 s and keeps later answers. A server that has written a descendant needs no query.
 

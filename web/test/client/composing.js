@@ -16,7 +16,7 @@ test("a reply, an edit, reactions and a location from both sides of a split merg
   const page = await pages.openRoom(reader, "Orders", { ...PHONE, geolocation, permissions: ["geolocation"] });
   const writerPage = await pages.openRoom(writer, "Orders");
   await findRow(page, order).waitFor();
-  assert.deepEqual(await findRow(page, order).getByRole("button").allTextContents(), ["Reply", "React"]);
+  assert.deepEqual(await findRow(page, order).getByRole("button").allTextContents(), ["Reply", "React", "Report"]);
   context.after(() => pages.cluster.runCommand("heal"));
   pages.cluster.runCommand("cut", "0", "1");
 

@@ -3,19 +3,20 @@ package org.dunmore.weft.core.graph;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.dunmore.weft.core.codec.ByteSearch.findByte;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.state.RoomState;
@@ -38,7 +39,11 @@ public final class UrgentMessages {
     /** The newest urgent message of a room. Only the timestamps of one server are compared. */
     record Priority(Room room, int position, String sender, long timestamp) {}
 
+    /** What a user's list of open messages needs of each, without a read of the log. */
+    public record Entry(int position, EventId id, String sender) {}
+
     private final KeyValueStore store;
+    private final Set<Room> indexedRooms = new LinkedHashSet<>();
     private final Map<String, List<Priority>> prioritiesByServer = new HashMap<>();
 
     UrgentMessages(KeyValueStore store) {
@@ -57,30 +62,43 @@ public final class UrgentMessages {
                 && mayNotifyRoom(room.getState(event.getFrontierBefore()), event.getSender());
     }
 
-    /** Returns the positions of the newest {@code maxCount} indexed messages, descending. */
-    public IntList listPositions(Room room, int maxCount) {
-        IntList positions = new IntArrayList();
+    /** Returns the rooms that have an indexed message. */
+    public List<Room> listRooms() {
+        return List.copyOf(indexedRooms);
+    }
+
+    /** Returns the newest {@code maxCount} indexed messages, in log order. */
+    public List<Entry> listEntries(Room room, int maxCount) {
+        List<Entry> entries = new ArrayList<>();
         store.scanBackward(
                 Table.URGENT_MESSAGES.createKey(room.getNumber(), 0),
                 Table.URGENT_MESSAGES.createKey(room.getNumber() + 1),
-                (key, _) -> positions.add(Table.getKeyPart(key, 1)) && positions.size() < maxCount);
-        return positions;
+                (key, value) -> {
+                    ByteReader reader = new ByteReader(value);
+                    entries.add(new Entry(Table.getKeyPart(key, 1), EventId.read(reader), reader.readTrustedString()));
+                    return entries.size() < maxCount;
+                });
+        return entries.reversed();
     }
 
-    public boolean isIndexed(Room room, int position) {
-        return store.get(Table.URGENT_MESSAGES.createKey(room.getNumber(), position)) != null;
-    }
-
+    /** The row under the room's number alone holds its priority, or is empty if the room has lost that. */
     void loadRoom(Room room) {
         byte[] value = store.get(Table.URGENT_MESSAGES.createKey(room.getNumber()));
         if (value != null) {
+            indexedRooms.add(room);
+        }
+        if (value != null && value.length > 0) {
             ByteReader reader = new ByteReader(value);
-            addPriority(new Priority(
-                    room, reader.readVarint(), reader.readString(Identifiers.MAX_BYTES, "sender"), reader.readLong()));
+            addPriority(new Priority(room, reader.readVarint(), reader.readTrustedString(), reader.readLong()));
         }
     }
 
     void removeRoom(Room room) {
+        indexedRooms.remove(room);
+        removePriority(room);
+    }
+
+    private void removePriority(Room room) {
         Priority priority = room.priority;
         if (priority != null) {
             getPriorities(priority.sender).remove(priority);
@@ -99,7 +117,13 @@ public final class UrgentMessages {
                 ? Json.parseObject(body.toBody().content())
                 : null;
         if (content != null && content.path(PROPERTY).booleanValue(false)) {
-            store.put(Table.URGENT_MESSAGES.createKey(room.getNumber(), position), new byte[0]);
+            indexedRooms.add(room);
+            store.put(
+                    Table.URGENT_MESSAGES.createKey(room.getNumber(), position),
+                    new ByteWriter()
+                            .writeBytes(room.getEvent(position).getId().toBytes())
+                            .writeString(sender)
+                            .toByteArray());
             store.put(
                     Table.URGENT_MESSAGES.createKey(room.getNumber()),
                     new ByteWriter()
@@ -113,7 +137,7 @@ public final class UrgentMessages {
 
     /** Above the limit, the sender with the most rooms loses the oldest, so no user displaces another's few orders. */
     private void addPriority(Priority added) {
-        removeRoom(added.room);
+        removePriority(added.room);
         added.room.priority = added;
         List<Priority> priorities = getPriorities(added.sender);
         priorities.add(added);
@@ -126,8 +150,8 @@ public final class UrgentMessages {
                             .thenComparingLong(Priority::timestamp))
                     .orElseThrow()
                     .room;
-            removeRoom(evictedRoom);
-            store.delete(Table.URGENT_MESSAGES.createKey(evictedRoom.getNumber()));
+            removePriority(evictedRoom);
+            store.put(Table.URGENT_MESSAGES.createKey(evictedRoom.getNumber()), new byte[0]);
         }
     }
 

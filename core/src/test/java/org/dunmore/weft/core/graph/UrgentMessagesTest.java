@@ -47,8 +47,7 @@ class UrgentMessagesTest {
         origin.pullFrom(peer, roomId, 100);
         Room room = origin.getRoom(roomId);
         assertThat(room.getUrgentPosition()).isEqualTo(-1);
-        assertThat(origin.rooms.getUrgentMessages().listPositions(room, 10).isEmpty())
-                .isTrue();
+        assertThat(origin.rooms.getUrgentMessages().listEntries(room, 10)).isEmpty();
     }
 
     @Test
@@ -66,6 +65,7 @@ class UrgentMessagesTest {
         assertThat(listUrgentRoomIds()).isEqualTo(expectedIds);
         origin.restartServer(origin.store);
         assertThat(listUrgentRoomIds()).isEqualTo(expectedIds);
+        assertThat(origin.rooms.getUrgentMessages().listRooms()).hasSize(floodRoomIds.size() + 2);
     }
 
     private List<RoomId> listUrgentRoomIds() {

@@ -1,10 +1,16 @@
 package org.dunmore.weft.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.abuse.AbuseReport;
+import org.dunmore.weft.server.client.fixture.TestServer;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -57,12 +63,38 @@ class AbuseTest {
     }
 
     @Test
-    void userHasALimitedNumberOfOpenReportsInARoom() {
-        for (int index = 0; index < 20; index++) {
+    void userHasALimitedNumberOfRecentOpenReports() {
+        for (int index = 0; index < 30; index++) {
             nurse.post(roomPath + "/report", "{'reason':'" + index + "'}").assertOk();
         }
-        nurse.post(roomPath + "/report", "{}").assertError(429, "M_LIMIT_EXCEEDED");
+        String userPath = "/users/" + offender.id + "/report";
+        nurse.post(userPath, "{}").assertError(429, "M_LIMIT_EXCEEDED");
+        server.nowMillis += Duration.ofDays(7).toMillis();
+        nurse.post(userPath, "{}").assertOk();
         nurse.put("/sendToDevice/org.dunmore.weft.report/1", "{'messages':{}}").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void remoteReportWaitsForItsEventAndAForgedOneIsNeverShown() {
+        String eventId = offender.sendText(roomId, "abuse").getString("event_id");
+        deliverReport(offender.id, "'event_id':'" + eventId + "','sender':'" + offender.id + "','reason':'true'");
+        deliverReport(offender.id, "'event_id':'" + eventId + "','sender':'" + nurse.id + "','reason':'wrong sender'");
+        deliverReport("@stranger:b.test", "'reason':'no member'");
+        assertThatThrownBy(() -> deliverReport(offender.id, "'event_id':'x','reason':''"))
+                .hasCauseInstanceOf(MalformedDataException.class);
+        assertThat(owner.get(reportsPath).assertOk().get("chunk")).isEmpty();
+        federation.awaitAssertions(
+                () -> assertThat(owner.get("/sync").assertOk().toString()).containsOnlyOnce("has reported"));
+        assertThat(owner.get(reportsPath).assertOk().findValuesAsString("reason"))
+                .containsExactly("true");
+    }
+
+    @Test
+    void oneServerCannotFillTheQueue() {
+        for (int index = 0; index < 250; index++) {
+            deliverReport("@user" + index + ":b.test", "'reason':'flood'");
+        }
+        assertThat(server.copyStore().listKeys(Table.ABUSE_REPORTS.createKey())).hasSize(200);
     }
 
     @Test
@@ -117,6 +149,17 @@ class AbuseTest {
         owner.post("/createRoom", "{'initial_state':[{'type':'m.room.server_acl','content':{}}]}")
                 .assertError(403, "M_FORBIDDEN");
         assertThat(server.getRoom(roomId).getLength()).isEqualTo(length);
+    }
+
+    private void deliverReport(String senderId, String properties) {
+        byte[] payload = new ByteWriter()
+                .writeString(senderId)
+                .writeString("org.dunmore.weft.report")
+                .writeString("@Weft:a.test")
+                .writeString("")
+                .writeSizedBytes(TestServer.toJson("{'room_id':'" + roomId + "'," + properties + "}"))
+                .toByteArray();
+        ApiFixture.runOnLoop(() -> server.gateway.mailbox.handler.deliverPayload("b.test", payload));
     }
 
     private String sendAbuse() {

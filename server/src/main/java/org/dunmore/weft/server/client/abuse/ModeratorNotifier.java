@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.abuse;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,36 +28,45 @@ final class ModeratorNotifier {
     /** A report waits here until the room has the events that it refers to, which take another path. */
     private final Set<AbuseReport> waitingReports = new LinkedHashSet<>();
 
-    private boolean isScheduled;
+    private final Set<String> changedRoomIds = new HashSet<>();
 
     ModeratorNotifier(ServerContext context, ReportQueue queue, ServerNotices notices) {
         this.context = context;
         this.queue = queue;
         this.notices = notices;
         queue.watchUnnotified(this::addReport);
-        context.feed().addBatchListener(_ -> scheduleCheck());
+        context.feed().addBatchListener(room -> {
+            if (!waitingReports.isEmpty()) {
+                scheduleCheck(room.getId().toString());
+            }
+        });
     }
 
     void addReport(AbuseReport report) {
         waitingReports.add(report);
-        scheduleCheck();
+        scheduleCheck(String.valueOf(report.roomId()));
     }
 
-    private void scheduleCheck() {
-        if (!isScheduled && !waitingReports.isEmpty()) {
-            isScheduled = true;
+    private void scheduleCheck(String roomId) {
+        if (changedRoomIds.add(roomId) && changedRoomIds.size() == 1) {
             var _ = context.eventLoop().schedule(this::checkReports, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
     private void checkReports() {
-        isScheduled = false;
+        Set<String> roomIds = new HashSet<>(changedRoomIds);
+        changedRoomIds.clear();
         if (!context.commitGate().isStorageAvailable()
                 || !context.gateway().getServerLog().areRoomsReady()) {
-            scheduleCheck();
+            roomIds.forEach(this::scheduleCheck);
             return;
         }
-        var _ = SlicedLoop.runSteps(context, List.copyOf(waitingReports).reversed(), this::sendNotices);
+        var _ = SlicedLoop.runSteps(
+                context,
+                waitingReports.stream()
+                        .filter(report -> roomIds.contains(report.roomId()))
+                        .toList(),
+                this::sendNotices);
     }
 
     private CompletableFuture<Void> sendNotices(AbuseReport report) {

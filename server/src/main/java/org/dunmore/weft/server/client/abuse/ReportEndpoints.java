@@ -13,7 +13,6 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.RateLimiter;
 import org.dunmore.weft.server.client.keys.ServerMessages;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.room.ServerNotices;
@@ -33,7 +32,7 @@ public final class ReportEndpoints {
     private static final int MAX_DESTINATION_COUNT = 16;
 
     private static final int MAX_LISTED_COUNT = 100;
-    private static final long REPORT_INTERVAL_MILLIS = 60_000;
+    private static final long QUOTA_RETRY_MILLIS = 3_600_000;
     private static final Logger LOG = LoggerFactory.getLogger(ReportEndpoints.class);
 
     private final ServerContext context;
@@ -42,7 +41,6 @@ public final class ReportEndpoints {
     private final Function<Room, RoomView> views;
     private final ReportQueue queue;
     private final ModeratorNotifier notifier;
-    private final RateLimiter limiter;
 
     public ReportEndpoints(
             ServerContext context,
@@ -56,8 +54,6 @@ public final class ReportEndpoints {
         this.views = views;
         queue = new ReportQueue(context);
         notifier = new ModeratorNotifier(context, queue, notices);
-        limiter =
-                new RateLimiter(context, "reports by this user", ReportQueue.MAX_OPEN_PER_USER, REPORT_INTERVAL_MILLIS);
         messages.addHandler(MESSAGE_TYPE, this::receiveReport);
     }
 
@@ -127,10 +123,10 @@ public final class ReportEndpoints {
         }
         if (!queue.hasQuota(report)) {
             throw MatrixException.createLimitExceededError(
-                    "the user has " + ReportQueue.MAX_OPEN_PER_USER + " such reports that nobody has closed",
-                    REPORT_INTERVAL_MILLIS);
+                    "the user has " + ReportQueue.MAX_OPEN_PER_USER
+                            + " reports of the last week that nobody has closed",
+                    QUOTA_RETRY_MILLIS);
         }
-        limiter.acquirePermit(session.userId());
         ReportedRoom room = ReportedRoom.findRoom(context, report);
         boolean reachesModerators = room != null && RoomAccess.isJoined(room.room(), session.userId());
         if (room != null && reachesModerators) {

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -16,11 +15,12 @@ import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.client.common.SlicedLoop;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The stored reports, by room, reporter's server and ID. The operator and the moderators each close a report for themselves. */
+/** The stored reports, by reporter's server and ID. The operator and the moderators each close a report for themselves. */
 public final class ReportQueue {
-    static final int MAX_OPEN_PER_USER = 20;
-    private static final int MAX_OPEN_PER_SERVER = 100;
-    private static final long EXPIRY_MILLIS = Duration.ofDays(180).toMillis();
+    static final int MAX_OPEN_PER_USER = 30;
+    private static final int MAX_OPEN_PER_SERVER = 200;
+    private static final long QUOTA_PERIOD_MILLIS = Duration.ofDays(7).toMillis();
+    private static final long EXPIRY_MILLIS = Duration.ofDays(90).toMillis();
     private static final long SWEEP_INTERVAL_HOURS = 12;
 
     /** What has happened to a report on this server. A flag is never cleared, so copies merge by union. */
@@ -71,7 +71,8 @@ public final class ReportQueue {
     /** Returns the reports of the room that no moderator of this server has closed, the newest first. */
     List<AbuseReport> listForModerators(String roomId) {
         table.requireCurrentLists();
-        return listReports(List.of(Flag.OPERATOR_ONLY, Flag.CLOSED_BY_MODERATOR), _ -> true, roomId);
+        return listReports(
+                List.of(Flag.OPERATOR_ONLY, Flag.CLOSED_BY_MODERATOR), report -> roomId.equals(report.roomId()));
     }
 
     /** Passes {@code listener} each stored report that {@link #needsNotice}, and each that later returns from the server log. */
@@ -98,16 +99,21 @@ public final class ReportQueue {
         return table.containsLocal(createKey(report));
     }
 
-    /** Returns whether the room's open reports of the same user, and of the same other server, are below their limits. */
+    /**
+     * Returns whether the recent open reports of the same user, and of the same other server, are below their limits. Older
+     * ones do not count, because the reporter's server does not learn when another server's moderator closes a report.
+     */
     boolean hasQuota(AbuseReport report) {
-        String[] key = createKey(report);
-        List<String> reporterIds = table.listLocal(key[0], key[1]).stream()
-                .filter(row ->
-                        !row.has(Flag.CLOSED_BY_MODERATOR.property) && !row.has(Flag.CLOSED_BY_OPERATOR.property))
-                .map(row -> parseRow(row).reporterId())
-                .toList();
-        return reporterIds.stream().filter(report.reporterId()::equals).count() < MAX_OPEN_PER_USER
-                && (key[1].equals(context.serverName()) || reporterIds.size() < MAX_OPEN_PER_SERVER);
+        String serverName = Identifiers.getServerName(report.reporterId());
+        List<AbuseReport> recentReports = listReports(
+                List.of(Flag.CLOSED_BY_MODERATOR, Flag.CLOSED_BY_OPERATOR),
+                other -> Math.abs(report.timestamp() - other.timestamp()) < QUOTA_PERIOD_MILLIS,
+                serverName);
+        return recentReports.stream()
+                                .filter(other -> other.reporterId().equals(report.reporterId()))
+                                .count()
+                        < MAX_OPEN_PER_USER
+                && (serverName.equals(context.serverName()) || recentReports.size() < MAX_OPEN_PER_SERVER);
     }
 
     void addReport(AbuseReport report) {
@@ -158,10 +164,6 @@ public final class ReportQueue {
     }
 
     private static String[] createKey(AbuseReport report) {
-        return new String[] {
-            Objects.requireNonNullElse(report.roomId(), ""),
-            Identifiers.getServerName(report.reporterId()),
-            Long.toString(report.computeId())
-        };
+        return new String[] {Identifiers.getServerName(report.reporterId()), Long.toString(report.computeId())};
     }
 }

@@ -73,42 +73,45 @@ public final class UrgentEndpoints {
         ObjectNode response = JsonFields.createObject();
         ArrayNode chunk = response.putArray("chunk");
         return SlicedLoop.runSteps(
-                        context, rooms.listJoinedRooms(userId), room -> addUnacknowledged(room, userId, chunk))
+                        context,
+                        context.rooms().getUrgentMessages().listRooms(),
+                        room -> addUnacknowledged(room, userId, chunk))
                 .thenApply(_ -> Response.fromJson(response));
     }
 
     private CompletableFuture<Void> addUnacknowledged(Room room, String userId, ArrayNode chunk) {
-        List<Integer> positions =
-                context.rooms().getUrgentMessages().listPositions(room, MAX_EXAMINED_MESSAGES_PER_ROOM);
-        if (positions.isEmpty() || room.isDeleted()) {
+        if (room.isDeleted() || !RoomAccess.isJoined(room, userId)) {
             return CompletableFuture.completedFuture(null);
         }
         RoomView view = views.apply(room);
+        StateEvent join =
+                Memberships.findFirstJoin(requireNonNull(room.getCurrentState().get(EventTypes.MEMBER, userId)));
+        int startPosition = Memberships.findUnreadStartPosition(view, join);
+        int minPosition = view.findFirstGapBound(startPosition);
+        List<UrgentMessages.Entry> entries =
+                context.rooms().getUrgentMessages().listEntries(room, MAX_EXAMINED_MESSAGES_PER_ROOM).stream()
+                        .filter(entry -> entry.position() >= minPosition
+                                && !entry.sender().equals(userId)
+                                && !ignoredIdsGetter.apply(userId).contains(entry.sender()))
+                        .toList();
         return indexRelations(view)
-                .thenCompose(_ -> SlicedLoop.runActions(context, positions.reversed(), position -> {
-                    if (!room.isDeleted() && needsAcknowledgement(view, room.getEvent(position), userId)) {
+                .thenCompose(_ -> SlicedLoop.runActions(context, entries, entry -> {
+                    if (!room.isDeleted()
+                            && !hasAcknowledged(view, RelationIndex.hashParent(entry.id()), userId)
+                            && isAddressedTo(view, room.getEvent(entry.position()), userId, startPosition)) {
                         chunk.addObject()
                                 .put("room_id", room.getId().toString())
-                                .put("event_id", room.getEvent(position).getId().toString());
+                                .put("event_id", entry.id().toString());
                     }
                 }));
     }
 
-    /** A message that precedes the user's join was not addressed to that user. */
-    private boolean needsAcknowledgement(RoomView view, StoredEvent event, String userId) {
-        Room room = view.getRoom();
-        if (!RoomAccess.isJoined(room, userId)
-                || event.getSender().equals(userId)
-                || ignoredIdsGetter.apply(userId).contains(event.getSender())
-                || hasAcknowledged(view, RelationIndex.hashParent(event.getId()), userId)) {
-            return false;
-        }
-        StateEvent join =
-                Memberships.findFirstJoin(requireNonNull(room.getCurrentState().get(EventTypes.MEMBER, userId)));
-        return !view.isInPast(event, Memberships.findUnreadStartPosition(view, join))
+    /** A message in the past of {@code startPosition}, the user's invite or join, was not addressed to that user. */
+    private static boolean isAddressedTo(RoomView view, StoredEvent event, String userId, int startPosition) {
+        return !view.isInPast(event, startPosition)
                 && view.getAccess(userId).canSee(event.getPosition())
                 && view.isShownInFull(event.getPosition())
-                && UrgentMessages.isAuthorized(room, event);
+                && UrgentMessages.isAuthorized(view.getRoom(), event);
     }
 
     private CompletableFuture<Response> listAcknowledgements(Request request) {
