@@ -139,6 +139,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [web-client](web-client.md): One store, and the server's order.
 - [web-client-conversations](web-client-conversations.md): Showing other clients' edits, replies and reactions truthfully.
 - [web-client-encryption](web-client-encryption.md): Olm and Megolm in several tabs over plain HTTP, and encrypted attachments.
+- [urgent-messages](urgent-messages.md): Which messages count, who has acknowledged them, and how fast they cross a thin link.
+- [restricted-joins-and-knocks](restricted-joins-and-knocks.md): Entering a room without a new room version.
+- [abuse-reports](abuse-reports.md): Reports through the mailbox, ignored users, and ACLs as seals.
 - [web-client-daily-work](web-client-daily-work.md): Reactions, alerts and badges.
 
 ## The lab and the build
