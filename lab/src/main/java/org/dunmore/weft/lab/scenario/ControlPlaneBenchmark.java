@@ -13,6 +13,7 @@ import org.HdrHistogram.Histogram;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.load.Population;
+import org.dunmore.weft.lab.network.LinkTable;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
 import picocli.CommandLine.Command;
@@ -66,6 +67,7 @@ final class ControlPlaneBenchmark implements Callable<Integer> {
     private Simulation simulation;
     private List<SimulatedServer> servers;
     private SimulatedTraffic traffic;
+    private SimulatedLinks simulatedLinks;
     private int pendingJoinCount;
     private int failedJoinCount;
 
@@ -92,14 +94,17 @@ final class ControlPlaneBenchmark implements Callable<Integer> {
         SimulatedRun.configureServers(simulation, scenario.cluster(), cpuCostFactor);
         simulation.enableServerLogs();
         simulation.enableReports();
-        new SimulatedLinks(simulation, 1).applyLinks(scenario.createLinkTable());
+        LinkTable links = scenario.createLinkTable();
+        simulatedLinks = new SimulatedLinks(simulation, 1);
+        simulatedLinks.applyLinks(links);
         simulation.getNetwork().setMaxMeasurementErrorMillis(maxRoundTripErrorMillis);
         penalties.startRecording(simulation);
-        simulation.addFrameListener((_, _, frame) -> {
+        simulation.addFrameListener((source, target, frame) -> {
             long[] counts = messageCounts.computeIfAbsent(
-                    MessageCodec.decode(frame).getClass().getSimpleName(), _ -> new long[2]);
+                    MessageCodec.decode(frame).getClass().getSimpleName(), _ -> new long[3]);
             counts[0]++;
             counts[1] += frame.length;
+            counts[2] += links.getSite(source.getIndex()).equals(links.getSite(target.getIndex())) ? 0 : frame.length;
         });
     }
 
@@ -175,6 +180,7 @@ final class ControlPlaneBenchmark implements Callable<Integer> {
         long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         long startDialCount = simulation.getNetwork().countDials(servers, servers);
         long startHandshakeCount = simulation.getNetwork().countHandshakes(servers, servers);
+        simulatedLinks.startAccounting(scenario.createLinkTable());
         try {
             phase.run();
         } catch (AssertionError e) {
@@ -196,9 +202,10 @@ final class ControlPlaneBenchmark implements Callable<Integer> {
                                 (double) server.getNode().getConnections().size())
                         .toList()));
         penalties.drainFigures(report);
+        simulatedLinks.finishAccounting(scenario.createLinkTable(), report.putArray("link_usage"));
         ObjectNode messages = report.putObject("messages");
-        messageCounts.forEach(
-                (type, counts) -> messages.putArray(type).add(counts[0]).add(counts[1]));
+        messageCounts.forEach((type, counts) ->
+                messages.putArray(type).add(counts[0]).add(counts[1]).add(counts[2]));
         System.out.println(report);
         messageCounts.clear();
         joinMicros.reset();
