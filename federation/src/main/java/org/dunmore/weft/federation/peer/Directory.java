@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,9 @@ public final class Directory {
 
     /** A server that changes its descriptor faster than this has the change passed on by digests alone. */
     private static final long MIN_FORWARD_INTERVAL_MILLIS = 30_000;
+
+    /** How many likely neighbors a new server is told of first. */
+    static final int NEIGHBOR_COUNT = 4;
 
     /** Receives changes. */
     interface Listener {
@@ -335,10 +339,23 @@ public final class Directory {
         return Math.max(message.hashes().size(), missing.size());
     }
 
+    /** Returns the servers that are likeliest to share a site with {@code newPeer}, which is beyond a WAN. */
+    private List<Peer> listLikelyNeighbors(Peer newPeer) {
+        return peerList.stream()
+                .filter(peer -> !peer.equals(newPeer) && !peer.getAddresses().isEmpty() && !peer.isMetered())
+                .filter(peer -> peer.getSiteLabel().equals(newPeer.getSiteLabel()))
+                .filter(peer -> !peer.getSiteLabel().isEmpty() || (peer.isShared() && peer.isOverWan()))
+                .sorted(Comparator.comparingInt(
+                                (Peer peer) -> Math.abs(peer.getDistanceClass() - newPeer.getDistanceClass()))
+                        .thenComparing(peer -> !peer.sharesSiteWith(newPeer)))
+                .limit(NEIGHBOR_COUNT)
+                .toList();
+    }
+
     /** Sends the descriptors for the peer's {@link NearSourceFinder} without a grant, and adds them to {@code heldHashes}. */
     private void sendNeighbors(Connection connection, Set<Long> heldHashes) {
         List<byte[]> neighborRecords = new ArrayList<>();
-        for (Peer neighbor : NearSourceFinder.listLikelyNeighbors(connection.getPeer(), peerList)) {
+        for (Peer neighbor : listLikelyNeighbors(connection.getPeer())) {
             long hash = requireNonNull(descriptorEntries.get(neighbor.getName())).hash;
             if (heldHashes.add(hash)) {
                 neighborRecords.add(records.get(hash));

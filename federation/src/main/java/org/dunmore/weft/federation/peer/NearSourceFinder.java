@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.peer;
 
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -11,10 +9,9 @@ import org.dunmore.weft.federation.runtime.NodeContext;
  * neighbors. A new server connects to those on its LAN, and {@link DirectoryFetcher} prefers them as sources.
  */
 final class NearSourceFinder {
-    private static final int NEIGHBOR_COUNT = 4;
 
     /** A new directory lists this server, its seeds and the neighbors first. */
-    private static final int CANDIDATE_COUNT = 3 * NEIGHBOR_COUNT;
+    private static final int CANDIDATE_COUNT = 3 * Directory.NEIGHBOR_COUNT;
 
     /** With two, the new servers of a site rarely form separate groups. */
     private static final int CONNECTION_COUNT = 2;
@@ -31,19 +28,6 @@ final class NearSourceFinder {
         this.directory = directory;
         this.planner = planner;
         alarm = new Alarm(context.scheduler(), this::requestDials);
-    }
-
-    /** Returns the servers among {@code peers} that are likeliest to share a site with {@code newPeer}, which is beyond a WAN. */
-    static List<Peer> listLikelyNeighbors(Peer newPeer, Collection<Peer> peers) {
-        return peers.stream()
-                .filter(peer -> !peer.equals(newPeer) && !peer.getAddresses().isEmpty() && !peer.isMetered())
-                .filter(peer -> peer.getSiteLabel().equals(newPeer.getSiteLabel()))
-                .filter(peer -> !peer.getSiteLabel().isEmpty() || (peer.isShared() && peer.isOverWan()))
-                .sorted(Comparator.comparingInt(
-                                (Peer peer) -> Math.abs(peer.getDistanceClass() - newPeer.getDistanceClass()))
-                        .thenComparing(peer -> !peer.sharesSiteWith(newPeer)))
-                .limit(NEIGHBOR_COUNT)
-                .toList();
     }
 
     void handleDescriptor() {
@@ -68,7 +52,7 @@ final class NearSourceFinder {
         if (neighbors.size() < CONNECTION_COUNT) {
             candidates.stream()
                     .filter(peer -> peer.getDistanceClass() < 0 && !peer.isConnected())
-                    .limit(NEIGHBOR_COUNT)
+                    .limit(Directory.NEIGHBOR_COUNT)
                     .forEach(peer -> planner.requestProbe(peer, DialPriority.REQUIRED));
         }
         alarm.wakeAfter(POLL_MILLIS);
