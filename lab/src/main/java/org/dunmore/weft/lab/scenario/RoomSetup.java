@@ -51,8 +51,8 @@ final class RoomSetup {
         // Observers join first, while a room's history is short. The other joins then need no remote server.
         joinRooms(true);
         joinRooms(false);
-        context.printProgress("joined the rooms");
         awaitEqualRooms();
+        context.printProgress("the rooms are equal");
     }
 
     void awaitEqualRooms() throws IOException {
@@ -83,26 +83,37 @@ final class RoomSetup {
                         .map(user -> new Membership(room, user)))
                 .filter(membership -> accounts.isLocal(population.getServerOf(membership.user)))
                 .collect(Collectors.groupingBy(membership -> population.getServerOf(membership.user)));
-        Tasks.processItems(
-                membershipsByServer.values(),
-                Integer.MAX_VALUE,
-                memberships -> Tasks.processItems(memberships, CONCURRENT_REQUESTS_PER_SERVER, this::joinRoom));
-        context.hosts().awaitBarrier();
+        List<JoinTimes> times = Tasks.mapItems(membershipsByServer.entrySet(), Integer.MAX_VALUE, entry -> {
+            List<JoinTimes.Join> joins =
+                    Tasks.mapItems(entry.getValue(), CONCURRENT_REQUESTS_PER_SERVER, this::joinRoom);
+            return JoinTimes.summarizeJoins(entry.getKey(), context.clock().getMicros(), joins);
+        });
+        JoinTimes.describePhase(
+                        asObservers ? "first joins" : "other joins",
+                        context.hosts().gatherElements(times, JoinTimes[].class))
+                .forEach(context::printProgress);
     }
 
-    private void joinRoom(Membership membership) {
-        long deadlineMicros = context.clock().getMicros() + JOIN_RETRY_WINDOW_MICROS;
+    private JoinTimes.Join joinRoom(Membership membership) {
+        long startMicros = context.clock().getMicros();
         String via = accounts.getServer(membership.room.creator()).name();
-        while (true) {
+        String lastFailure = "";
+        for (int failureCount = 0; ; failureCount++) {
             try {
                 accounts.getClient(membership.user)
                         .joinRoom(accounts.getRoomId(membership.room.index()), via)
                         .join();
-                return;
+                return new JoinTimes.Join(
+                        membership.room.index(),
+                        membership.room.creator(),
+                        context.clock().getMicros() - startMicros,
+                        failureCount,
+                        lastFailure);
             } catch (CompletionException exception) {
-                if (context.clock().getMicros() > deadlineMicros) {
+                if (context.clock().getMicros() > startMicros + JOIN_RETRY_WINDOW_MICROS) {
                     throw exception;
                 }
+                lastFailure = String.valueOf(exception.getCause());
                 context.clock().sleepMillis(JOIN_RETRY_DELAY_MILLIS);
             }
         }
