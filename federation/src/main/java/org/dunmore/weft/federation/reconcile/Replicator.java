@@ -14,6 +14,8 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.RequestLimit;
+import org.dunmore.weft.federation.admission.UnknownRoomLimits;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -35,6 +37,8 @@ public final class Replicator {
     /** How long a room without events is kept for a fetch to start. */
     private static final long EMPTY_ROOM_MILLIS = 30_000;
 
+    private static final int UNKNOWN_ROOM_COST = 20;
+
     private final NodeContext context;
     private final PeerManager peers;
     private final Function<RoomReplica, Dissemination> disseminationFactory;
@@ -44,6 +48,7 @@ public final class Replicator {
     private final Map<RoomId, RoomReplica> replicas = new LinkedHashMap<>();
     private final Set<RoomReplica> appendedReplicas = new LinkedHashSet<>();
     private final Map<RoomId, Long> fetchDeadlines = new HashMap<>();
+    private final Map<Connection, UnknownRoomLimits> unknownRoomLimits = new HashMap<>();
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
 
     /** {@code joinListener} is called when this server gains its first or loses its last joined user in a room.
@@ -148,6 +153,7 @@ public final class Replicator {
 
     public void handleDisconnected(Connection connection) {
         shared.removeConnection(connection);
+        unknownRoomLimits.remove(connection);
         handlePeerChanged(connection.getPeer());
     }
 
@@ -161,6 +167,17 @@ public final class Replicator {
         if (replica != null) {
             return replica.handleMessage(connection, message);
         }
+        RequestLimit limit = unknownRoomLimits
+                .computeIfAbsent(connection, _ -> new UnknownRoomLimits())
+                .getLimit(message.roomId());
+        if (!limit.admitMessage(
+                message,
+                connection.getPeer().isOverWan(),
+                false,
+                context.scheduler().getNow())) {
+            connection.rejectPeer("sent too many requests about the unknown room " + message.roomId());
+            return UNKNOWN_ROOM_COST;
+        }
         switch (message) {
             case Subscribe subscribe -> {
                 connection.sendMessage(new StreamStatus(subscribe.streamId(), Status.UNKNOWN_ROOM));
@@ -169,7 +186,7 @@ public final class Replicator {
             case Announce _, Link _, HeadsRequest _ -> connection.sendMessage(new UnknownRoom(message.roomId()));
             default -> {}
         }
-        return 20;
+        return UNKNOWN_ROOM_COST;
     }
 
     private void handleStorageChanged() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
@@ -25,7 +26,48 @@ class SharedLinkTest {
         });
         fixture.startAttacks();
 
-        fixture.simulation.runUntil(() -> hasRefusedForOffers(fixture), 20_000, () -> "the offers go on");
+        fixture.simulation.runUntil(
+                () -> hasRefusedFor(fixture, "offered too many events"), 20_000, () -> "the offers go on");
+    }
+
+    /** The members of a room refuse such a flood at once, but most servers behind a link are no members. */
+    @Test
+    void requestsAboutOneUnknownRoomCauseARefusal() {
+        AttackFixture fixture = createFixture(2, 0, context -> new Attack() {
+            private final RoomId unknownRoomId = new RoomId(context.drawEventId());
+
+            @Override
+            public void attackPeer(PeerConnection peer) {
+                peer.sendMessage(new Message.HeadsRequest(unknownRoomId));
+                peer.sendMessage(new Message.HeadsRequest(new RoomId(context.drawEventId())));
+            }
+        });
+        fixture.startAttacks();
+
+        fixture.simulation.runUntil(
+                () -> hasRefusedFor(fixture, "sent too many requests"), 10_000, () -> "the requests go on");
+    }
+
+    /** A server that has lost its disk gets such requests from an honest peer. */
+    @Test
+    void requestsAboutManyUnknownRoomsAreAnswered() {
+        int roomCount = 500;
+        AttackFixture fixture = createFixture(2, 0, context -> new Attack() {
+            private boolean hasSent;
+
+            @Override
+            public void attackPeer(PeerConnection peer) {
+                context.drawEventIds(hasSent ? 0 : roomCount)
+                        .forEach(eventId -> peer.sendMessage(new Message.HeadsRequest(new RoomId(eventId))));
+                hasSent = true;
+            }
+        });
+        List<Message> answers = collectMessages(fixture, Message.UnknownRoom.class);
+        fixture.startAttacks();
+
+        fixture.simulation.runFor(20_000);
+
+        assertThat(answers).hasSize(roomCount);
     }
 
     /** An honest server sends such a burst after many removals, and repeats it. */
@@ -49,7 +91,7 @@ class SharedLinkTest {
         fixture.simulation.runFor(80_000);
 
         assertThat(receipts).hasSize(3 * offerCount);
-        assertThat(hasRefusedForOffers(fixture)).isFalse();
+        assertThat(hasRefusedFor(fixture, "offered too many events")).isFalse();
     }
 
     @Test
@@ -117,8 +159,8 @@ class SharedLinkTest {
         return messages;
     }
 
-    private static boolean hasRefusedForOffers(AttackFixture fixture) {
+    private static boolean hasRefusedFor(AttackFixture fixture, String cause) {
         return fixture.simulation.getServer(1).getNode().getPeerStatuses().stream()
-                .anyMatch(status -> status.throttleEvidence().startsWith("offered too many events"));
+                .anyMatch(status -> status.throttleEvidence().startsWith(cause));
     }
 }
