@@ -147,6 +147,12 @@ final class InboundRanges {
         return !unansweredActions.isEmpty();
     }
 
+    /** Returns whether a request has been unanswered for two periods of the path without its congestion. */
+    boolean isResponseLate() {
+        return awaitsResponse()
+                && local.getNow() - requestMillis > 2 * connection.getPeer().getHandshakePeriodMillis();
+    }
+
     boolean awaitsReassignment() {
         return unansweredActions.contains(RangeAction.REASSIGN);
     }

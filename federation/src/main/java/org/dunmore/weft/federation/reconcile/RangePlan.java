@@ -322,11 +322,17 @@ final class RangePlan {
     }
 
     private void requestNextRange() {
-        RangeScheduler.Assignment assignment = RangeScheduler.selectRange(listSources(), getMinRangeCount());
+        // The others would wait for the response, which a connection that repeats lost packets can delay by half a
+        // minute.
+        List<InboundStream> responsiveStreams = sources.keySet().stream()
+                .filter(stream -> !stream.ranges.isResponseLate())
+                .toList();
+        RangeScheduler.Assignment assignment = RangeScheduler.selectRange(
+                responsiveStreams.stream().map(this::describeSource).toList(), getMinRangeCount());
         if (assignment == null) {
             return;
         }
-        InboundStream stream = List.copyOf(sources.keySet()).get(assignment.sourceIndex());
+        InboundStream stream = responsiveStreams.get(assignment.sourceIndex());
         Source source = describeSource(stream);
         int eventCount = assignment.eventCount();
         if (stream.ranges.getMode() == Mode.FOLLOWING && ranges.isEmpty()) {
