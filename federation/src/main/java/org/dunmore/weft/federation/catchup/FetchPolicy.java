@@ -16,6 +16,9 @@ public final class FetchPolicy {
     /** A gap that needs longer may have a trickling source. */
     private static final int SLOW_PERIODS = 14;
 
+    /** An idle link delivers a gap of under four ranges within about this many periods. */
+    private static final int CROWDED_PERIODS = 3;
+
     /** A report of a gap crosses a site's tree and returns within this time. */
     private static final long REPORT_DELAY_MILLIS = 500;
 
@@ -97,8 +100,15 @@ public final class FetchPolicy {
                 : turn * turn * MAX_WAIT_MILLIS + getStallTimeoutMillis(situation);
     }
 
-    /** Returns whether a further link would shorten a gap by more than its subscription costs. */
-    public static boolean isLinkWorthAdding(long missingBytes, long remainingMillis, long periodMillis) {
-        return missingBytes >= 4L * GapSize.LARGE_BYTES && remainingMillis > 2 * periodMillis;
+    /**
+     * Returns whether a further link would shorten a gap by more than its subscription costs. A gap of a few ranges gains only if
+     * its own link is crowded, which shows once it has been missing for {@code waitMillis}.
+     */
+    public static boolean isLinkWorthAdding(
+            long missingBytes, long remainingMillis, long waitMillis, long periodMillis) {
+        return missingBytes >= 4L * GapSize.LARGE_BYTES
+                ? remainingMillis > 2 * periodMillis
+                : missingBytes >= GapSize.LARGE_BYTES
+                        && Math.min(remainingMillis, waitMillis) > CROWDED_PERIODS * periodMillis;
     }
 }

@@ -31,8 +31,7 @@ public final class FetchScheduler {
             boolean onlyPath,
             boolean unusedLink) {}
 
-    private final StoredBacklog storedBacklog;
-    private final StoredBacklog.RoomCount storedCount = new StoredBacklog.RoomCount();
+    private final StoredBacklog.RoomAccount backlogAccount;
     private @Nullable FetchSource lastStartedSource;
     private long lastGapPackMillis = Scheduler.DISTANT_PAST;
     private final Backoff slowFetchBackoff =
@@ -45,12 +44,12 @@ public final class FetchScheduler {
 
     /** {@code storedBacklog} is shared by all rooms of the server. */
     public FetchScheduler(StoredBacklog storedBacklog) {
-        this.storedBacklog = storedBacklog;
+        backlogAccount = storedBacklog.new RoomAccount();
     }
 
     /** Records a stored pack of {@code byteCount} that may have preceded the gaps of other rooms. */
     public void recordBacklogPack(int byteCount, long now) {
-        storedBacklog.recordPack(storedCount, byteCount, now);
+        backlogAccount.recordPack(byteCount, now);
     }
 
     /** Records a large pack with new events. */
@@ -63,6 +62,7 @@ public final class FetchScheduler {
     public void recordGapReport(int roomLength, int pendingCount, boolean slowLink, long now) {
         if (reportedGap == null || now - lastReportMillis >= FetchPolicy.MAX_WAIT_MILLIS) {
             reportedGap = new ReportedGap(roomLength, now);
+            backlogAccount.startWait();
         }
         reportedGap.recordProgress(roomLength, pendingCount, now);
         lastSlowReportMillis = slowLink ? now : lastSlowReportMillis;
@@ -143,6 +143,7 @@ public final class FetchScheduler {
                 && FetchPolicy.isLinkWorthAdding(
                         estimate.getMissingCount() * eventBytes,
                         estimate.estimateRemainingMillis(now),
+                        now - candidate.missingSinceMillis,
                         peer.getPeriodMillis())) {
             return FetchReason.UNUSED_LINK;
         }
@@ -193,10 +194,8 @@ public final class FetchScheduler {
             return Scheduler.DISTANT_PAST;
         }
         GapEstimate estimate = target == null && candidate.relation == Relation.CONNECTED ? reportedGap : target;
-        return storedBacklog.getQueuedUntilMillis(
-                storedCount,
-                estimate == null ? 0 : estimate.getMissingCount() * eventBytes,
-                candidate.missingSinceMillis);
+        return backlogAccount.getQueuedUntilMillis(
+                estimate == null ? 0 : estimate.getMissingCount() * eventBytes, candidate.missingSinceMillis);
     }
 
     /** A report outlasts its end by a period, because a change of the source interrupts it. */

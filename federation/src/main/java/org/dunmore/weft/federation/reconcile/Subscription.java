@@ -57,7 +57,7 @@ public final class Subscription implements InboundStream.Listener {
         /** Handles a large pack from {@code peer}, with {@code eventCount} new events of {@code eventBytes} on average. */
         void handleGapPack(Peer peer, int eventCount, int eventBytes, long now);
 
-        /** Handles a pack of {@code byteCount} with new events that is large, or belongs to the backlog of a new stream. */
+        /** Handles a pack of {@code byteCount} with new events that belongs to a reported gap, or to the backlog of a new stream. */
         void handleBacklogPack(int byteCount, long now);
 
         /** Handles the first new events of a fetch from {@code peer}. */
@@ -378,7 +378,7 @@ public final class Subscription implements InboundStream.Listener {
 
         boolean gapPack = byteCount >= PackSizes.MIN_GAP_PACK_BYTES;
         stream.recordPack(useful, byteCount);
-        if (useful && (gapPack || !stream.isCaughtUp())) {
+        if (useful && (!stream.isCaughtUp() || (gapPack && streams.isGapReported(null)))) {
             listener.handleBacklogPack(byteCount, now);
         }
         if (useful && gapPack) {

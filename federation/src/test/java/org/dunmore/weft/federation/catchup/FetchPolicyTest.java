@@ -42,6 +42,22 @@ class FetchPolicyTest {
         assertThat(FetchPolicy.getStallTimeoutMillis(situation)).isEqualTo(expectedMillis);
     }
 
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # missing bytes, remaining time, wait, whether a link is added
+            192000, 4001,  0,     true
+            192000, 4000,  60000, false
+            48000,  60000, 6000,  false
+            48000,  6001,  6001,  true
+            48000,  6000,  60000, false
+            47999,  60000, 60000, false
+            """)
+    void addsALinkForALargeGapOrForOneThatItsLinkDelays(
+            long missingBytes, long remainingMillis, long waitMillis, boolean expected) {
+        assertThat(FetchPolicy.isLinkWorthAdding(missingBytes, remainingMillis, waitMillis, PERIOD_MILLIS))
+                .isEqualTo(expected);
+    }
+
     @Test
     void reportDelaysAFetchFromALargeSiteByThirtySecondsOnABusyLink() {
         Situation situation =

@@ -90,10 +90,9 @@ class QueuedRoomTest {
         });
         RoomId roomId = fixture.createRankedRoom(0, 1, 2);
         withheldRoomId.set(roomId);
-        simulation.repeatAction(5000, () -> {
+        simulation.repeatAction(3000, () -> {
             var _ = simulation.getUser(0).sendMessages(floodedRoomId, 1000, TEXT_LENGTH);
         });
-        simulation.runFor(10_000);
 
         EventId eventId = simulation.awaitResult(simulation.getUser(1).sendMessage(roomId));
         long deliveryMillis = simulation.runUntil(
