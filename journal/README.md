@@ -115,6 +115,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [sync-after-rollback](sync-after-rollback.md): One rule for `/sync` after a restore or a wipe.
 - [gap-delivery](gap-delivery.md): Delivering a gap to a client.
 - [first-sync-after-a-gap](first-sync-after-a-gap.md): The first `/sync` after millions of events.
+- [slow-disks](slow-disks.md): Confirmations go before uploads and purges.
 - [remote-waits](remote-waits.md): A dead server or a slow link refuses no other request.
 - [unread-counts-and-windows](unread-counts-and-windows.md): Exact unread counts from bitmaps.
 - [change-feed](change-feed.md): Listeners outside the write batch, with durable cursors.

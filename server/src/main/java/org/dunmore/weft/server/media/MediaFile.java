@@ -14,6 +14,7 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
+import org.dunmore.weft.server.storage.Writeback;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,10 +107,16 @@ final class MediaFile implements AutoCloseable {
         return length;
     }
 
+    /** Waits for the device after each {@link Writeback} slice that it completes. */
     void appendBytes(byte[] bytes) throws IOException {
+        long startOffset = channel.size();
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         while (buffer.hasRemaining()) {
-            channel.write(buffer, channel.size());
+            channel.write(buffer, startOffset + buffer.position());
+        }
+        long endIndex = (startOffset + bytes.length) / Writeback.SLICE_BYTES;
+        for (long index = startOffset / Writeback.SLICE_BYTES; index < endIndex; index++) {
+            Writeback.writeSlice(path, index);
         }
     }
 

@@ -25,6 +25,7 @@ import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.storage.DataDirectories;
+import org.jspecify.annotations.Nullable;
 
 /** Streams uploads to the disk. One is confirmed when its file and its ledger entry are durable. */
 final class Uploads {
@@ -91,6 +92,9 @@ final class Uploads {
         /** Belongs to the worker's thread. */
         private boolean lacksSpace;
 
+        /** Belongs to the worker's thread. The final sync would not report an error that a write has reported. */
+        private @Nullable IOException writeFailure;
+
         Upload(String userId, Runnable loginCheck, String contentType, String fileName) {
             this.userId = userId;
             this.loginCheck = loginCheck;
@@ -104,9 +108,11 @@ final class Uploads {
             receivedLength += bytes.length;
             return worker.submitAction(() -> {
                 lacksSpace |= !directory.hasFreeSpace(directory.getUploads(), bytes.length);
-                if (!lacksSpace) {
+                if (!lacksSpace && writeFailure == null) {
                     try (MediaFile file = openFile()) {
                         file.appendBytes(bytes);
+                    } catch (IOException e) {
+                        writeFailure = e;
                     }
                 }
             });
@@ -166,6 +172,9 @@ final class Uploads {
         private MediaId completeFile() throws IOException {
             if (lacksSpace) {
                 throw MediaStore.createDiskFullError();
+            }
+            if (writeFailure != null) {
+                throw writeFailure;
             }
             try (MediaFile file = openFile()) {
                 if (file.getLength() != receivedLength) {

@@ -31,6 +31,11 @@ final class CompactionDeferral {
         endNanos = nowNanos + DEFERRAL_NANOS;
     }
 
+    /** Returns whether a gap was stored within the last half of a deferral. Any thread may call it. */
+    boolean isGapRecent(long nowNanos) {
+        return endNanos - nowNanos > DEFERRAL_NANOS / 2;
+    }
+
     /** Returns whether {@link #getTrigger} has changed. */
     boolean updateTrigger(long nowNanos) {
         int formerTrigger = trigger;

@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
@@ -70,6 +72,9 @@ public final class Database implements AutoCloseable {
 
     /** The most that a purge must copy before it deletes files: one compaction, or a blob file of data format 6. */
     private static final long PURGE_STEP_BYTES = 256 << 20;
+
+    private static final String BACKGROUND_ERRORS = "rocksdb.background-errors";
+    private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     static {
         RocksDB.loadLibrary();
@@ -320,6 +325,13 @@ public final class Database implements AutoCloseable {
         compactionDeferral.extendDeferral(System.nanoTime());
     }
 
+    /** Blocks for up to a second. A catch-up needs all of the disk's bandwidth, so it is skipped then. */
+    void writeBackMirror() {
+        if (!compactionDeferral.isGapRecent(System.nanoTime())) {
+            mirror.writeBackCopies();
+        }
+    }
+
     /** Returns the bytes that this process may still write to the file system of the data directory. */
     public long getFreeBytes() {
         return directory.toFile().getUsableSpace();
@@ -437,13 +449,16 @@ public final class Database implements AutoCloseable {
         return purgeLock.isLocked();
     }
 
-    /** Frees the mirror's obsolete copies. Throws if a running purge must stop, for a shutdown or for lack of space. */
+    /** Frees the mirror's obsolete copies, and waits for its new ones. Throws if a running purge must stop, for a shutdown or for lack of space. */
     void checkPurgeConditions() throws IOException {
         if (closing) {
             throw new IOException("the database is closed");
         }
         if (mirrored && mirror.mayHaveObsoleteCopies()) {
             mirror.deleteObsoleteCopies(this::listLiveFiles);
+        }
+        if (mirrored) {
+            mirror.writeBackCopies();
         }
         if (getFreeBytes() < getPurgeReserveBytes()) {
             throw new IOException("free space fell below " + (getPurgeReserveBytes() >> 20)
@@ -453,11 +468,20 @@ public final class Database implements AutoCloseable {
 
     /** Flushes the write-ahead log, and deletes the value files below {@code endFileNumber}, which must hold no current value. */
     void deleteValueFiles(int endFileNumber) throws IOException, RocksDBException {
-        try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+        long errorCount = rocks.getLongProperty(BACKGROUND_ERRORS);
+        try (FlushOptions flush = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
             synchronized (this) {
                 writeBatch(valueLog.createRecordDeletions(endFileNumber), true);
                 rocks.flush(flush);
             }
+        }
+        // Commits go on during this wait. A flush that waits would start a log file without the lock.
+        while (rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0) {
+            checkPurgeConditions();
+            if (rocks.getLongProperty(BACKGROUND_ERRORS) > errorCount) {
+                throw new IOException("a flush has failed");
+            }
+            LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
         deleteObsoleteFiles(endFileNumber);
     }
@@ -567,7 +591,11 @@ public final class Database implements AutoCloseable {
      * After a power loss it would replay the new file even if the old one lost its end. So this syncs before the first
      * case, and waits for the second.
      */
-    synchronized void writeBatch(List<Write> writes, boolean sync) {
+    void writeBatch(List<Write> writes, boolean sync) {
+        Writeback.runFirst(() -> writeBatchInTurn(writes, sync));
+    }
+
+    private synchronized void writeBatchInTurn(List<Write> writes, boolean sync) {
         WriteBatch batch = reusedBatch == null ? new WriteBatch() : reusedBatch;
         reusedBatch = batch;
         try (WriteOptions writeOptions = new WriteOptions().setSync(sync)) {

@@ -107,6 +107,8 @@ final class EngineOptions implements AutoCloseable {
                 .setEnableBlobGarbageCollection(true)
                 .setBlobGarbageCollectionAgeCutoff(BLOB_AGE_CUTOFF)
                 .setAllowFAllocate(false)
+                .setBytesPerSync(Writeback.SLICE_BYTES)
+                .setStrictBytesPerSync(true)
                 .setMaxOpenFiles(MAX_OPEN_FILES)
                 .setTableCacheNumshardbits(0)
                 .setMaxFileOpeningThreads(1)

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -38,6 +39,8 @@ final class Mirror implements AutoCloseable {
 
     /** The parity of older files leaves this much above the reserve, so that the server does not refuse messages at once. */
     private static final long PARITY_MARGIN_BYTES = 8 << 20;
+
+    private static final long MAX_WRITEBACK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Path directory;
     private final Path mirrorDirectory;
@@ -251,6 +254,20 @@ final class Mirror implements AutoCloseable {
         return formerlyCopiedNames.contains(name)
                 ? spareBytes < 0 || parityBytes <= spareBytes
                 : parityBytes <= spareBytes - PARITY_MARGIN_BYTES;
+    }
+
+    /** Passes new copies of large files to the device for up to a second, before the kernel would write them all at once. */
+    void writeBackCopies() {
+        long deadlineNanos = System.nanoTime() + MAX_WRITEBACK_NANOS;
+        filesByName.forEach((name, file) -> {
+            try {
+                while (isBulkFile(name) && System.nanoTime() - deadlineNanos < 0 && file.writeBackSlice()) {}
+            } catch (IOException e) {
+                if (Files.exists(mirrorDirectory.resolve(name + SUFFIX))) {
+                    logFailure(e);
+                }
+            }
+        });
     }
 
     /** Returns whether anything was repaired since the last call. */

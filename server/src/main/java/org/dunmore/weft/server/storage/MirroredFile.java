@@ -35,6 +35,9 @@ final class MirroredFile {
     /** The bytes of the original that the copy should hold. */
     private long copiedLength;
 
+    /** The {@link Writeback} slices of the copy that the device has. Two threads may write one twice. */
+    private volatile long writtenSliceCount;
+
     private @Nullable RandomAccessFile input;
     private @Nullable RandomAccessFile output;
     private boolean deleted;
@@ -44,6 +47,20 @@ final class MirroredFile {
         this.copy = copy;
         nameHash = String.valueOf(original.getFileName()).hashCode();
         copiedLength = readCopiedLength();
+        writtenSliceCount = copiedLength / Writeback.SLICE_BYTES;
+    }
+
+    /** Passes the next complete slice of the copy to the device, and returns false if there is none. */
+    boolean writeBackSlice() throws IOException {
+        long sliceIndex = writtenSliceCount;
+        synchronized (this) {
+            if (deleted || sliceIndex >= copiedLength / Writeback.SLICE_BYTES) {
+                return false;
+            }
+        }
+        writtenSliceCount = sliceIndex + 1;
+        Writeback.writeSlice(copy, sliceIndex);
+        return true;
     }
 
     /** Returns the length that the original has according to the size of the copy. */

@@ -15,7 +15,7 @@ import org.rocksdb.RocksDBException;
 /** Writes the current values of the older {@link ValueLog} files again, and deletes each file before it copies the next. */
 final class ValueMover {
     /** Bounds the time for which a batch delays commits. */
-    private static final int BATCH_BYTES = 1 << 20;
+    private static final int BATCH_BYTES = 2 * ValueLog.MIN_BATCH_BYTES;
 
     /** A deletion costs a flush, so small files share one until this much is copied. */
     private static final int MIN_STEP_BYTES = 16 << 20;
