@@ -281,6 +281,10 @@ public final class Node implements Protocol, RoomGateway {
         return reports.getUserDirectory();
     }
 
+    public JoinFetcher getJoinFetcher() {
+        return joinFetcher;
+    }
+
     public LogHost getLogHost() {
         return logHost;
     }

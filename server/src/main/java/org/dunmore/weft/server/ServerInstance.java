@@ -246,6 +246,10 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         node.setForgottenCheck(clientApi.getRoomUsage().memberships()::isForgotten);
         node.startDeletingRooms(clientApi.getRoomUsage()::isUnused);
         node.getLogHost().setPoolSize(this::computeLogPoolBytes);
+        // Unlike a copy for a peer, a history may take the mirror's space.
+        node.getJoinFetcher()
+                .setSpareBytes(() -> database.measureAvailableBytes()
+                        - (GroupCommitter.RESUME_BYTES - GroupCommitter.RESERVE_BYTES));
         node.getLogHost().setSpareBytes(this::computeSpareBytes);
         node.getServerLog().getUploadBudget().setSpareBytes(this::computeSpareBytes);
         node.getServerLog().setRecoveryKey(RecoveryKeyFile.fromConfig(config).readPublicKey());

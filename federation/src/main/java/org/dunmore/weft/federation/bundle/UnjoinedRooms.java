@@ -108,7 +108,8 @@ public final class UnjoinedRooms {
     private static long getRetentionMillis(@Nullable Throwable failure) {
         return failure != null
                         && failure.getCause() instanceof RemoteFailureException remote
-                        && remote.getReason() == RemoteFailureException.Reason.FORBIDDEN
+                        && (remote.getReason() == RemoteFailureException.Reason.FORBIDDEN
+                                || remote.getReason() == RemoteFailureException.Reason.DISK_FULL)
                 ? 0
                 : RESUME_TIMEOUT_MILLIS;
     }

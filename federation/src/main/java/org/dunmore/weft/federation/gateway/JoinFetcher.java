@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
@@ -132,6 +133,7 @@ public final class JoinFetcher {
     private final PeerManager peers;
     private final Replicator replicator;
     private final JoinPrefetcher prefetcher;
+    private final JoinSpace space;
 
     /** The joins of each room. Only the first fetches: after it, the others usually find the server joined. */
     private final Map<RoomId, ArrayDeque<Join>> joinsByRoom = new HashMap<>();
@@ -143,6 +145,18 @@ public final class JoinFetcher {
         this.peers = peers;
         this.replicator = replicator;
         this.prefetcher = prefetcher;
+        space = new JoinSpace(context.scheduler());
+        context.rooms().addAppendListener(room -> {
+            ArrayDeque<Join> joins = joinsByRoom.get(room.getId());
+            if (joins != null) {
+                joins.element().checkSpace();
+            }
+        });
+    }
+
+    /** Sets the source of the bytes that histories may still take. */
+    public void setSpareBytes(LongSupplier bytes) {
+        space.setSpareBytes(bytes);
     }
 
     /** Asks {@code invitingServers}, whose invites of {@code userId} are pending, and then {@code candidateServers}. */
@@ -282,6 +296,12 @@ public final class JoinFetcher {
         /** The source of the latest attempt. */
         private @Nullable Peer lastSource;
 
+        /** The latest fetch or prefetch, until it is found too large. */
+        private JoinSpace.@Nullable Fetch measuredFetch;
+
+        /** Whether the history of some source does not fit on the disk. */
+        private boolean lacksSpace;
+
         private int attemptNumber;
 
         Join(RoomId roomId, String userId, List<String> invitingServers, List<String> otherServers) {
@@ -406,7 +426,8 @@ public final class JoinFetcher {
                         userId + " left " + roomId + " while this join was waiting"));
             } else if (!peers.isStorageAvailable()) {
                 finishJoin(new RemoteFailureException(
-                        RemoteFailureException.Reason.DISK_FULL, "no disk space for the history of " + roomId));
+                        RemoteFailureException.Reason.DISK_FULL,
+                        "this server has no disk space for the history of " + roomId));
             } else if (!candidates.isEmpty()) {
                 triedPeers.add(candidates.element());
                 unreachedPeers.remove(candidates.element());
@@ -425,6 +446,10 @@ public final class JoinFetcher {
                         RemoteFailureException.Reason.FORBIDDEN, userId + " may not join " + roomId));
             } else if (isLastServer()) {
                 finishJoin(null);
+            } else if (lacksSpace) {
+                finishJoin(new RemoteFailureException(
+                        RemoteFailureException.Reason.DISK_FULL,
+                        "the history of " + roomId + " is larger than the free space on this server's disk"));
             } else if (anyUnreachable || !unknownServers.isEmpty()) {
                 finishJoin(
                         new RemoteFailureException(RemoteFailureException.Reason.UNREACHABLE, describeUnreachable()));
@@ -525,10 +550,13 @@ public final class JoinFetcher {
             long now = context.scheduler().getNow();
             if (isCanceled) {
                 tryNextCandidate();
+            } else if (!space.admitsFetch(roomId, peer)) {
+                lacksSpace = true;
+                tryNextCandidate();
             } else if (peer.isConnected() && !hasPrefetched && prefetcher.mayHelp(peer)) {
 
                 hasPrefetched = true;
-                prefetcher.prefetchHistory(roomId, userId, peer, () -> {
+                prefetcher.prefetchHistory(roomId, userId, peer, this::measureFetch, () -> {
                     progressMillis = context.scheduler().getNow();
                     awaitConnection(peer, progressMillis);
                 });
@@ -537,6 +565,7 @@ public final class JoinFetcher {
                 Connection connection = requireNonNull(peer.getConnection());
                 int startLength = getRoomLength();
                 lastSource = peer;
+                measureFetch(link);
                 link.getSubscription().fetchForJoin(userId, status -> {
                     boolean broughtEvents = getRoomLength() > startLength;
                     progressMillis = broughtEvents ? context.scheduler().getNow() : progressMillis;
@@ -579,6 +608,25 @@ public final class JoinFetcher {
             } else {
                 peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED);
                 context.scheduler().scheduleAction(now + POLL_MILLIS, () -> awaitConnection(peer, startMillis));
+            }
+        }
+
+        private void measureFetch(RoomLink link) {
+            measuredFetch =
+                    new JoinSpace.Fetch(link, getRoomLength(), link.getState().getReceivedByteCount());
+        }
+
+        /** Runs inside an append, so the fetch ends from a timer. */
+        void checkSpace() {
+            JoinSpace.Fetch fetch = measuredFetch;
+            RoomReplica replica = replicator.findReplica(roomId);
+            if (fetch != null
+                    && replica != null
+                    && !space.admitsRest(roomId, fetch, getRoomLength(), replica.getPendingEventCount())) {
+                measuredFetch = null;
+                lacksSpace = true;
+                context.scheduler()
+                        .scheduleAction(0, () -> fetch.link().getSubscription().endJoinFetch(null));
             }
         }
 

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.gateway;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.Identifiers;
@@ -12,6 +13,7 @@ import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.reconcile.Subscription;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -78,9 +80,9 @@ public final class JoinPrefetcher {
         return source.isShared() && source.isOverWan() && peers.getSites().getOwnSiteSize() > 1;
     }
 
-    /** Runs {@code onFinished} from a timer, whatever the outcome. */
-    void prefetchHistory(RoomId roomId, String userId, Peer source, Runnable onFinished) {
-        Prefetch prefetch = new Prefetch(roomId, userId, onFinished);
+    /** Passes the link of each fetch to {@code onFetch}, and runs {@code onFinished} from a timer, whatever the outcome. */
+    void prefetchHistory(RoomId roomId, String userId, Peer source, Consumer<RoomLink> onFetch, Runnable onFinished) {
+        Prefetch prefetch = new Prefetch(roomId, userId, onFetch, onFinished);
         var _ = requests.sendRequest(
                         source,
                         2 * source.getPeriodMillis(),
@@ -93,12 +95,14 @@ public final class JoinPrefetcher {
         final Alarm alarm = new Alarm(context.scheduler(), this::advancePrefetch);
         private final RoomId roomId;
         private final String userId;
+        private final Consumer<RoomLink> onFetch;
         private final Runnable onFinished;
         private final List<Peer> candidates = new ArrayList<>();
         private @Nullable Subscription subscription;
         private long deadlineMillis;
 
-        Prefetch(RoomId roomId, String userId, Runnable onFinished) {
+        Prefetch(RoomId roomId, String userId, Consumer<RoomLink> onFetch, Runnable onFinished) {
+            this.onFetch = onFetch;
             this.roomId = roomId;
             this.userId = userId;
             this.onFinished = onFinished;
@@ -142,6 +146,7 @@ public final class JoinPrefetcher {
 
         private void startFetch(RoomReplica replica, Peer member) {
             candidates.remove(member);
+            onFetch.accept(replica.getLink(member));
             subscription = replica.getLink(member).getSubscription();
             subscription.fetchForJoin(userId, status -> {
                 subscription = null;

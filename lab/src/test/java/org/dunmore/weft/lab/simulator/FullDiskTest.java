@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.gateway.JoinFetcher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +78,36 @@ class FullDiskTest {
         fixture.getServer(1).getProcess().setStorageAvailable(true);
         simulation.awaitResult(fixture.getUser(1).joinRoom(roomId, fixture.getServer(0)));
         fixture.awaitConvergence(0, 1);
+    }
+
+    @Test
+    void joinThatCannotFitEndsEarlyLeavesNothingAndIsNotFetchedAgain() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.disableEventChecks();
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        RoomId roomId = fixture.roomId();
+        simulation.awaitResult(fixture.getUser(0).sendMessages(roomId, 1500, 40_000));
+        LongSupplier receivedBytes =
+                () -> simulation.getNetwork().countBytes(simulation.selectServers(0), simulation.selectServers(1));
+        JoinFetcher fetcher = fixture.getServer(1).getNode().getJoinFetcher();
+        fetcher.setSpareBytes(() -> 5 << 20);
+
+        assertJoinLacksSpace(fixture);
+        long sampleBytes = receivedBytes.getAsLong();
+        assertJoinLacksSpace(fixture);
+        simulation.runFor(5000);
+
+        assertThat(receivedBytes.getAsLong() - sampleBytes).isLessThan(1 << 20);
+        assertThat(fixture.getServer(1).findRoom(roomId)).isNull();
+        fetcher.setSpareBytes(() -> 1L << 30);
+        simulation.awaitResult(fixture.getUser(1).joinRoom(roomId, fixture.getServer(0)));
+        assertThat(receivedBytes.getAsLong() - sampleBytes).isGreaterThan(2 * sampleBytes);
+    }
+
+    private static void assertJoinLacksSpace(Fixture fixture) {
+        CompletableFuture<EventId> join = fixture.getUser(1).joinRoom(fixture.roomId(), fixture.getServer(0));
+        fixture.simulation().runUntil(join::isDone, 60_000, () -> "the join still waits");
+        assertThatThrownBy(join::join).hasMessageContaining("larger than the free space");
     }
 
     @Test

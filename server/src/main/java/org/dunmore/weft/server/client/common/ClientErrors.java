@@ -20,15 +20,15 @@ public final class ClientErrors {
 
     public static void requireStorage(ServerContext context) {
         if (!context.commitGate().isStorageAvailable()) {
-            throw createDiskFullError();
+            throw createDiskFullError("the server's disk is full");
         }
     }
 
-    private static MatrixException createDiskFullError() {
+    private static MatrixException createDiskFullError(String cause) {
         return new MatrixException(
                 507,
                 "ORG.DUNMORE.WEFT_DISK_FULL",
-                "the server's disk is full, so the request was not saved; retry after the operator frees space");
+                cause + ", so the request was not saved; retry after the operator frees space");
     }
 
     /** Returns the {@link MatrixException} for a refusal by core or federation, and any other exception unchanged. */
@@ -48,7 +48,7 @@ public final class ClientErrors {
                     case FORBIDDEN -> MatrixException.createForbiddenError(message);
                     case UNREACHABLE -> new MatrixException(502, "M_UNKNOWN", message);
                     case IN_PROGRESS -> new MatrixException(503, "M_UNKNOWN", message, CATCH_UP_RETRY_MILLIS);
-                    case DISK_FULL -> createDiskFullError();
+                    case DISK_FULL -> createDiskFullError(message);
                 };
             default -> exception;
         };
