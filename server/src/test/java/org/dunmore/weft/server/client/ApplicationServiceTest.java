@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -440,6 +441,33 @@ class ApplicationServiceTest {
         service.stop(0);
         amal.joinRoom("#sms_down:a.test").assertError(502, "M_UNKNOWN");
         cy.get("/directory/room/#sms_down:a.test").assertError(502, "M_UNKNOWN");
+    }
+
+    @Test
+    void aliasesThatWaitForASilentServiceRefuseNoOtherAlias() throws IOException {
+        try (ServerSocket silentSocket = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+            server.applicationServices = List.of(
+                    server.applicationServices.getFirst(),
+                    new ApplicationService(
+                            "radio",
+                            "http://127.0.0.1:" + silentSocket.getLocalPort(),
+                            "token-of-the-radio",
+                            SERVER_TOKEN,
+                            "radio",
+                            true,
+                            createNamespace("@radio_"),
+                            createNamespace("#radio_"),
+                            createNamespace("!none")));
+            ApiFixture.runOnLoop(() -> server.restartServer(ServerConfig.Registration.OPEN, true));
+            for (User user : List.of(amal, server.registerUser("bo"))) {
+                IntStream.range(0, 32)
+                        .forEach(index -> user.startRequest(
+                                "POST", "/join/#radio_" + user.id.charAt(1) + index + ":a.test", "{}"));
+            }
+
+            amal.joinRoom("#radio_more:a.test").assertError(429, "M_LIMIT_EXCEEDED");
+            amal.joinRoom("#sms_local:a.test").assertOk();
+        }
     }
 
     @Test

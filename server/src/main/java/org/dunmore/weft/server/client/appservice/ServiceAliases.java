@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Enforces the services' namespaces of aliases, and asks a service to create an unknown alias in its namespace. */
 public final class ServiceAliases {
-    private static final int MAX_QUERY_COUNT = 64;
+    private static final int MAX_QUERIES_PER_SERVICE = 64;
 
     /** Exceeds the interval at which another server repeats its query, so that it gets the outcome. */
     private static final long OUTCOME_MILLIS = 10_000;
@@ -65,8 +65,12 @@ public final class ServiceAliases {
                 .filter(service -> service.aliases().containsAnyId(aliases));
     }
 
-    /** Completes when the services whose namespace has the unknown {@code alias} have answered, and fails if one has not. */
-    public CompletableFuture<Void> requestAlias(String alias) {
+    /**
+     * Completes when the services whose namespace has the unknown {@code alias} have answered, and fails if one has not.
+     *
+     * @param requesterId null for a peer, which does not wait
+     */
+    public CompletableFuture<Void> requestAlias(String alias, @Nullable String requesterId) {
         Outcome outcome = outcomes.get(alias);
         if (outcome != null && context.time().getMonotonicMillis() < outcome.expiryMillis) {
             return outcome.query;
@@ -77,12 +81,18 @@ public final class ServiceAliases {
         if (services.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Void> query = runningQueries.get(alias);
-        return query != null ? query : startQuery(alias, services);
+        return requesterId == null
+                ? joinQuery(alias, services)
+                : context.remoteWaits().startWait(requesterId, services.toString(), () -> joinQuery(alias, services));
     }
 
-    private CompletableFuture<Void> startQuery(String alias, List<ApplicationService> services) {
-        if (runningQueries.size() >= MAX_QUERY_COUNT) {
+    /** Returns the running query for {@code alias}, or starts one. */
+    private CompletableFuture<Void> joinQuery(String alias, List<ApplicationService> services) {
+        CompletableFuture<Void> running = runningQueries.get(alias);
+        if (running != null) {
+            return running;
+        }
+        if (services.stream().anyMatch(service -> countRunningQueries(service) >= MAX_QUERIES_PER_SERVICE)) {
             throw RemoteQueries.createPendingError();
         }
         CompletableFuture<Void> query = new CompletableFuture<>();
@@ -101,5 +111,11 @@ public final class ServiceAliases {
                     }
                 });
         return query;
+    }
+
+    private long countRunningQueries(ApplicationService service) {
+        return runningQueries.keySet().stream()
+                .filter(service.aliases()::containsId)
+                .count();
     }
 }

@@ -95,7 +95,7 @@ public final class Aliases {
     /** Asks the server of {@code alias}. While that is unreachable, an alias that it has confirmed is resolved here. */
     CompletableFuture<ResolvedAlias> resolveAlias(String alias, String requesterId) {
         return isLocal(requireAlias(alias))
-                ? awaitCreation(alias).thenCompose(_ -> queryAlias(alias, requesterId))
+                ? awaitCreation(alias, requesterId).thenCompose(_ -> queryAlias(alias, requesterId))
                 : knownAliases
                         .listClaimingRooms(alias)
                         .thenCompose(claimingRooms -> claimingRooms.isEmpty()
@@ -369,15 +369,15 @@ public final class Aliases {
         return room;
     }
 
-    private CompletableFuture<Void> awaitCreation(String alias) {
+    private CompletableFuture<Void> awaitCreation(String alias, @Nullable String requesterId) {
         return isLocal(alias) && !aliases.containsLocal(alias)
-                ? serviceAliases.requestAlias(alias)
+                ? serviceAliases.requestAlias(alias, requesterId)
                 : CompletableFuture.completedFuture(null);
     }
 
     /** A peer's query cannot wait, so the peer repeats it while an application service creates {@code alias}. */
     private ObjectNode answerQuery(String alias) {
-        CompletableFuture<Void> creation = awaitCreation(alias);
+        CompletableFuture<Void> creation = awaitCreation(alias, null);
         if (!creation.isDone()) {
             throw RemoteQueries.createPendingError();
         }
