@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
@@ -212,7 +214,9 @@ final class RoomUpdate {
         boolean readSlice(long deadlineNanos) {
             int startPosition = position;
             while (position < endPosition) {
-                if (position % RenderCache.CHUNK_LENGTH == 0
+                if (position > since.position() && awaitsFetch()) {
+                    break;
+                } else if (position % RenderCache.CHUNK_LENGTH == 0
                         && addWholeChunk(position, edits, 2 * maxBytes - byteCount)) {
                     position += RenderCache.CHUNK_LENGTH;
                 } else if (isRedaction(room.getEvent(position)) && !edits.indexSlice()) {
@@ -235,11 +239,24 @@ final class RoomUpdate {
             return true;
         }
 
-        /** Returns whether the next events need no fetch, and the room shows them by the same rules as the earlier ones. */
+        /** Returns whether the chunk that starts here has evicted content that is not cached, and starts its fetch. */
+        private boolean awaitsFetch() {
+            if (position % RenderCache.CHUNK_LENGTH != 0
+                    || position >= room.getEvictedHistory().findEndPosition()) {
+                return false;
+            }
+            try {
+                IntStream.range(position, Math.min(endPosition, position + RenderCache.CHUNK_LENGTH))
+                        .forEach(eventPosition -> room.getEvent(eventPosition).getPackedBody());
+                return false;
+            } catch (EvictedContentException _) {
+                return true;
+            }
+        }
+
+        /** Returns whether the room shows the next events by the same rules as the earlier ones. */
         boolean canContinue() {
-            return frontier == room.getCurrentFrontier()
-                    && !hasPendingRetraction()
-                    && !room.getEvent(position).isEvicted();
+            return frontier == room.getCurrentFrontier() && !hasPendingRetraction();
         }
 
         void finishPage() {

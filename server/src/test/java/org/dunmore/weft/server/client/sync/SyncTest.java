@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +14,9 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.EvictedHistory;
+import org.dunmore.weft.core.graph.FetchedChunks;
+import org.dunmore.weft.core.graph.HistoryChunk;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.PackImport;
@@ -196,6 +200,32 @@ class SyncTest extends TwoServerRoom {
         assertThat(client.timeline.toString().length()).isBetween(PageSizes.MIN_BYTES, 2 * PageSizes.MIN_BYTES);
         client.catchUp();
         assertThat(client.getTexts()).isEqualTo(expected);
+    }
+
+    @Test
+    void pageHasTheCachedPartOfEvictedHistoryAndEndsBeforeTheRest() {
+        SyncClient client = new SyncClient(alice, room);
+        alice.sendTexts(room, "own", 8 * EvictedHistory.SEGMENT_LENGTH);
+        FetchedChunks cache = west.rooms.getFetchedChunks();
+        cache.setFetcher(_ -> new CompletableFuture<>());
+        EvictedHistory history = west.getRoom(room).getEvictedHistory();
+        for (int index = 0; index < 6; index++) {
+            EvictedHistory.Plan plan = history.planEviction(index * EvictedHistory.SEGMENT_LENGTH);
+            assertThat(history.evictSegment(plan)).isTrue();
+            for (HistoryChunk.Sealed chunk : index < 5 ? plan.chunks() : List.<HistoryChunk.Sealed>of()) {
+                cache.addChunk(
+                        chunk.reference(),
+                        requireNonNull(HistoryChunk.openChunk(chunk.reference(), chunk.ciphertext())));
+            }
+        }
+
+        client.syncOnce();
+
+        assertThat(client.timeline
+                        .getLast()
+                        .at("/unsigned/org.dunmore.weft.arrival_index")
+                        .intValue())
+                .isEqualTo(5 * EvictedHistory.SEGMENT_LENGTH - 1);
     }
 
     @Test
