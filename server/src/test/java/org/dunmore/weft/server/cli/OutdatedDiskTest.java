@@ -196,6 +196,21 @@ class OutdatedDiskTest extends FederationFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "the passwords of a restored backup work in a split", withExceptions = AssertionError.class)
+    void restoreInASplitRevivesNoReplacedPassword() throws Exception {
+        runOn("north", "backup", directory.resolve("backup"));
+        runOn("north", "user", "reset-password", "amina");
+        awaitReplication(1);
+        federation.stopServer("south");
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+
+        assertThat(catchThrowable(() -> logIn("north"))).isNotNull();
+    }
+
+    @Test
     void currentReplicaEndsWhatAnOutdatedOneHasRevived() throws Exception {
         JsonClient phone = logIn("north");
         wipeAfterResetThatSouthMissed();

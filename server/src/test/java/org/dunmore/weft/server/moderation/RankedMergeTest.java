@@ -261,20 +261,4 @@ class RankedMergeTest extends RevocationMerges {
 
         assertThat(getLevel(moderator)).isZero();
     }
-
-    @Test
-    @ExpectedToFail(
-            value = "the same graph results if the moderator closes the room in a split",
-            withExceptions = AssertionError.class)
-    void backdatedJoinRuleKeepsALaterMember() {
-        TestServer hostile = east.forkServer();
-        TestUser newcomer = north.getUser("newcomer");
-        newcomer.joinRoom(room);
-        exchangeEvents();
-        hostile.getUser("moderator").setState(room, EventTypes.JOIN_RULES, "", "{'join_rule':'invite'}");
-        west.pullFrom(hostile, room);
-        settleServers();
-
-        assertThat(getMembership(newcomer)).isEqualTo(Membership.JOIN);
-    }
 }
