@@ -78,6 +78,8 @@ class SearchTest {
                 .assertOk();
 
         assertThat(searchBodies(amal)).containsExactly("* water", "* (edited)");
+        assertThat(getPage(sendSearch(amal, "", "'search_term':'*'")).get("results"))
+                .isEmpty();
     }
 
     @Test

@@ -29,6 +29,7 @@ public final class MessageScan {
     /** After this many matches, the text of an event that cannot be on the page is not read. */
     private static final int MAX_COUNTED_MATCHES = 1000;
 
+    private static final String EDIT_MARKER = "* ";
     private static final int ROWS_PER_CLOCK_READ = 16;
 
     private final BlockFilters filters;
@@ -184,13 +185,14 @@ public final class MessageScan {
         return property != null && properties.contains(property) && terms.matchesText(readText(body, property));
     }
 
-    /** An edit's own {@code body} is a fallback for older clients, and need not have the new text. */
+    /** An edit's own {@code body} is a fallback for older clients, and need not have the new text. Its marker is no text. */
     static String readText(EventBody body, String property) {
         JsonNode content = Contents.parseContent(body);
         String text = content.path(property).stringValue("");
         return body.stateKey() == null
                         && content.at("/m.relates_to/rel_type").stringValue("").equals(Relation.REPLACE)
-                ? text + "\n" + content.path("m.new_content").path(property).stringValue("")
+                ? text.substring(text.startsWith(EDIT_MARKER) ? EDIT_MARKER.length() : 0) + "\n"
+                        + content.path("m.new_content").path(property).stringValue("")
                 : text;
     }
 }
