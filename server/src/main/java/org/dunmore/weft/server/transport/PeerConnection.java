@@ -226,7 +226,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
         if (rates.hasDownlink()) {
             writeTransportFrame(rates.encodeDownlinkFrame());
         }
-        byte[] limitFrame = outbound ? null : segments.createLimitFrame();
+        byte[] limitFrame = outbound ? null : segments.createLimitFrame(peer.name());
         if (limitFrame != null) {
             writeTransportFrame(limitFrame);
         }

@@ -33,6 +33,7 @@ final class SegmentLimits {
     private final LongSupplier clockMicros;
     private final SequencedMap<InetAddress, Limit> limitsByAddress = new LinkedHashMap<>();
     private final SequencedMap<String, Long> stallMicrosByPeer = new LinkedHashMap<>();
+    private final SequencedMap<String, InetAddress> uninformedPeers = new LinkedHashMap<>();
 
     SegmentLimits(LongSupplier clockMicros) {
         this.clockMicros = clockMicros;
@@ -59,7 +60,16 @@ final class SegmentLimits {
             putEntry(stallMicrosByPeer, peerName, nowMicros);
         } else if (segmentBytes > LAST_LIMIT_BYTES) {
             lowerLimit(address, segmentBytes > FIRST_LIMIT_BYTES ? FIRST_LIMIT_BYTES : LAST_LIMIT_BYTES);
+            putEntry(uninformedPeers, peerName, address);
         }
+    }
+
+    /**
+     * Returns the limit with which {@code peerName} should dial again, or {@link #UNLIMITED}. That costs a handshake, so only
+     * the peer whose stalls have set the limit gets it, once.
+     */
+    int takeRequestedLimit(String peerName, InetAddress address) {
+        return uninformedPeers.remove(peerName, address) ? getLimitBytes(address) : UNLIMITED;
     }
 
     /** Records that a connection has ended on which a full segment was acknowledged. */

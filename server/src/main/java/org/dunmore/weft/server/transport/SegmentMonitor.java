@@ -58,9 +58,9 @@ final class SegmentMonitor {
         }
     }
 
-    /** Returns the frame that asks the peer to dial again, if this accepted connection exceeds its address's limit. */
-    byte @Nullable [] createLimitFrame() {
-        int limitBytes = limits.getLimitBytes(address);
+    /** Returns the frame that asks the peer to dial again, if this accepted connection exceeds a limit that its stalls have set. */
+    byte @Nullable [] createLimitFrame(String peerName) {
+        int limitBytes = limits.takeRequestedLimit(peerName, address);
         return limitBytes != SegmentLimits.UNLIMITED && exceedsLimit(limitBytes)
                 ? ByteBuffer.allocate(LIMIT_FRAME_BYTES)
                         .put(LIMIT_FRAME_TYPE)

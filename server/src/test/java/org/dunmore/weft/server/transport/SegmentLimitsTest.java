@@ -54,6 +54,14 @@ class SegmentLimitsTest {
         assertThat(limits.getLimitBytes(ADDRESS)).isEqualTo(SegmentLimits.UNLIMITED);
     }
 
+    @Test
+    void onlyThePeerThatHasStalledIsAskedToDialAgainAndOnlyOnce() {
+        recordStalls(2, 1448);
+        assertThat(limits.takeRequestedLimit("neighbor", ADDRESS)).isEqualTo(SegmentLimits.UNLIMITED);
+        assertThat(limits.takeRequestedLimit("peer", ADDRESS)).isEqualTo(1200);
+        assertThat(limits.takeRequestedLimit("peer", ADDRESS)).isEqualTo(SegmentLimits.UNLIMITED);
+    }
+
     private void recordStalls(int stallCount, int segmentBytes) {
         for (int count = 0; count < stallCount; count++) {
             long openedMicros = ++nowMicros;
