@@ -42,7 +42,7 @@ def call_discovery_routes(call: CallRoute) -> None:
     )
     call("GET /_weft/crypto/{version}/{name}", version="0", name="none.js", expected_status=404)
     call(f"POST {V1}/appservice/{{serviceId}}/ping", {}, serviceId="none", expected_status=401)
-    for name in ("boot", "joins", "servers"):
+    for name in ("boot", "joins", "servers", "urgent"):
         call(f"GET {WEFT}/{name}")
 
 
@@ -77,8 +77,12 @@ def call_event_routes(call: CallRoute, values: Json) -> None:
         call(f"GET {V1}{ROOM}/relations/{{eventId}}{path}", relType="m.thread", eventType="m.room.message")
     for path in ("threads", "hierarchy"):
         call(f"GET {V1}{ROOM}/{path}")
-    for path in ("ban", "status", "late", "unread", "holders/{eventId}"):
+    for path in ("ban", "status", "late", "unread", "holders/{eventId}", "acknowledgements/{eventId}", "backlog"):
         call(f"GET {WEFT}{ROOM}/{path}")
+    call(f"GET {V1}{ROOM}/timestamp_to_event", query="ts=0&dir=f")
+    call(f"GET {V1}/room_summary/{{roomId}}")
+    for path in ("/summary/{roomId}", f"{ROOM}/summary"):
+        call(f"GET /_matrix/client/unstable/im.nheko.summary{path}")
     for path in ("late_times", "readers"):
         call(f"GET {WEFT}{ROOM}/{path}", query="indexes=1")
     call(f"POST {WEFT}{ROOM}/seen", {"event_ids": [values["eventId"]]})
@@ -99,11 +103,25 @@ def call_membership_routes(call: CallRoute, values: Json) -> None:
     call("GET /joined_rooms")
     call(f"POST {ROOM}/join", {})
     call("POST /join/{roomId}", {})
+    call("POST /knock/{roomId}", {}, expected_status=403)
     room_id = call("POST /createRoom", {}).get("room_id")
     call(f"GET {WEFT}{ROOM}/upgrade", roomId=room_id, query=f"new_version={values['room_version']}")
     call(f"POST {ROOM}/upgrade", {"new_version": values["room_version"]}, roomId=room_id)
     for action in ("leave", "forget"):
         call(f"POST {ROOM}/{action}", {}, roomId=room_id)
+
+
+def call_report_routes(call: CallRoute, call_admin: CallRoute, values: Json) -> None:
+    """No moderator gets these reports, because a notice would add a room that no workload expects."""
+    call(f"POST {ROOM}/report/{{eventId}}", {"reason": "routes"})
+    call(f"POST {ROOM}/report", {"reason": "routes"}, roomId="!" + "A" * 43)
+    call("POST /users/{userId}/report", {"reason": "routes"}, userId=values["remote_user_id"])
+    call(f"GET {WEFT}{ROOM}/reports")
+    call(f"POST {WEFT}{ROOM}/reports/{{reportId}}/close", {}, reportId=0)
+    for report in call_admin("GET /_synapse/admin/v1/event_reports").get("event_reports", []):
+        call_admin("DELETE /_synapse/admin/v1/event_reports/{reportId}", reportId=report["id"])
+    for report in call_admin("GET /reports").get("reports", []):
+        call_admin("POST /reports/{reportId}/close", {}, reportId=report["id"])
 
 
 def call_user_data_routes(call: CallRoute) -> None:

@@ -83,6 +83,7 @@ class RouteWorkload(Workload):
             functools.partial(self.call_route, cluster.connect_admin(index)) for index in (server, self.remote.server)
         )
         route_calls.call_bundle_routes(call_admin, call_remote_admin, cluster.servers[self.remote.server]["name"])
+        route_calls.call_report_routes(call, call_admin, self.values)
         route_calls.call_admin_account_routes(call_admin, self.values)
         route_calls.call_admin_data_routes(call_admin, self.values)
         if checkpoint_name := call_admin("POST /checkpoints", {}).get("name"):
