@@ -2,7 +2,9 @@ package org.dunmore.weft.federation.peer;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
@@ -41,6 +43,9 @@ final class UplinkMonitor {
     private final LongSupplier lastBulkMillis;
     /** When each site last showed saturation. */
     private final Map<String, Long> saturatedSites = new HashMap<>();
+
+    /** The sites with a round trip under 20 ms, whose links are rarely slow. */
+    private final Set<String> nearSites = new HashSet<>();
 
     /** The longest recent queue delay to each site whose link is overloaded. */
     private final Map<String, Long> overloadDelays = new HashMap<>();
@@ -153,10 +158,16 @@ final class UplinkMonitor {
         return hasRateEvidence;
     }
 
-    /** Returns whether a heal has filled the link to the site of {@code peer}, and handshakes alone may overload that link. */
+    /**
+     * Returns whether a heal has filled the link to the site of {@code peer}, and handshakes alone may overload that link.
+     * A lack of CPU time also delays pings and handshakes. So it takes a reconnection, which a join's history is not, and a far site.
+     */
     boolean isSlowLinkFull(Peer peer, long now) {
         samplePeers(now);
-        return (!hasRateEvidence && isHealing(now) && saturatedSites.containsKey(peer.getSite()))
+        return (!hasRateEvidence
+                        && isReconnecting(now)
+                        && saturatedSites.containsKey(peer.getSite())
+                        && !nearSites.contains(peer.getSite()))
                 || getOverloadDelayMillis(peer, now) > 0;
     }
 
@@ -196,9 +207,13 @@ final class UplinkMonitor {
         sampledMillis = now;
         saturatedSites.values().removeIf(millis -> now - millis > RECONNECTION_MILLIS / 2);
         overloadDelays.clear();
+        nearSites.clear();
         int saturatedPeerCount = 0;
         maxCongestionMillis = 0;
         for (Peer peer : peers) {
+            if (peer.path.getDelayClass() == 0 && !peer.getSite().isEmpty()) {
+                nearSites.add(peer.getSite());
+            }
             if (peer.isOverWan()) {
                 if (showsSaturation(peer, now)) {
                     saturatedPeerCount++;
