@@ -163,6 +163,9 @@ final class SyncEndpoint {
         /** Whether the queued check has already waited for a batch of responses. */
         private boolean released;
 
+        /** The last change number when the backlog of the queued check was counted. */
+        private long queuedChangeNumber;
+
         /** Non-null while it is in the queue. */
         private @Nullable Runnable bulkTask;
 
@@ -215,6 +218,7 @@ final class SyncEndpoint {
         }
 
         private void queueCheck() {
+            queuedChangeNumber = services.registry().getChangeLog().getLastNumber();
             if (countBacklog() > MAX_LIVE_BACKLOG) {
                 queueBulkTask();
                 if (isImmediate() || !isLongPoll) {
@@ -230,7 +234,15 @@ final class SyncEndpoint {
             released = false;
             if (waitsForBatch) {
                 batcher.addCheck(batchedCheck, previousResponseMillis);
-            } else if (bulkTask == null || services.timeline().workQueue().isBulkDelayed()) {
+                return;
+            }
+            // A gap starts with a small pack. Its readers must not index the rest ahead of other rooms' live events.
+            if (bulkTask == null
+                    && services.registry().getChangeLog().getLastNumber() > queuedChangeNumber
+                    && countBacklog() > MAX_LIVE_BACKLOG) {
+                queueBulkTask();
+            }
+            if (bulkTask == null || services.timeline().workQueue().isBulkDelayed()) {
                 tryResponding(false);
             }
         }
