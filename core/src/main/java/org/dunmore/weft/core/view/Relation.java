@@ -27,7 +27,9 @@ public record Relation(String type, EventId parentId) {
         if (event.isFlatMessage() || event.isState() || event.isMerge()) {
             return null;
         }
-        Relation relation = event.getType().equals(EventTypes.REDACTION) ? null : fromBody(event.getLocalBody());
+        EventBody body = event.getLocalBody();
+        Relation relation =
+                body.type().equals(EventTypes.REDACTION) || !mayBeEdit(body.content()) ? null : fromBody(body);
         int position = relation != null && relation.type.equals(REPLACE) ? room.findPosition(relation.parentId) : -1;
         StoredEvent original = position < 0 ? null : room.getEvent(position);
         return original != null
@@ -37,6 +39,20 @@ public record Relation(String type, EventId parentId) {
                         && original.getSender().equals(event.getSender())
                 ? original
                 : null;
+    }
+
+    /** Returns false only if {@code content} has no {@link #REPLACE}, not even with escapes. That saves a parse of most relations. */
+    private static boolean mayBeEdit(byte[] content) {
+        for (int offset = 0; offset < content.length - 3; offset++) {
+            if ((content[offset] == '\\' && content[offset + 1] == 'u')
+                    || (content[offset] == 'l'
+                            && content[offset + 1] == 'a'
+                            && content[offset + 2] == 'c'
+                            && content[offset + 3] == 'e')) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static @Nullable Relation fromContent(JsonNode content) {

@@ -62,7 +62,11 @@ public final class EventBatch {
         }
     }
 
-    private record Result(BitSet testedOffsets, BitSet matchingOffsets) {}
+    private static final class Result {
+        final BitSet testedOffsets = new BitSet(0);
+        final BitSet matchingOffsets = new BitSet(0);
+        int testedCount;
+    }
 
     public EventBatch(RoomView view, LocalNames names, int startPosition) {
         this.view = view;
@@ -96,6 +100,12 @@ public final class EventBatch {
         return 0;
     }
 
+    /** Reads the event at {@code offset}, and returns whether rules with {@code costFactor} can be evaluated on a further one. */
+    public boolean addEvent(int offset, int costFactor) {
+        var _ = readEvent(offset);
+        return eventBytes <= MAX_EVALUATED_BYTES / costFactor;
+    }
+
     /** Returns the outcomes for {@code userId} of {@code offsets}, all of which have been read. Own events have none. */
     public Outcomes evaluateRules(RoomRules rules, String userId, BitSet offsets) {
         Outcomes outcomes = new Outcomes(new BitSet(offsets.length()), new BitSet(0));
@@ -119,6 +129,9 @@ public final class EventBatch {
         for (PushRule rule : rules.getImpersonalRules()) {
             if (undecided.isEmpty()) {
                 break;
+            }
+            if (rules.getCostFactor() == 1 && !mayMatch(rule, undecided)) {
+                continue;
             }
             matches.clear();
             matches.or(undecided);
@@ -158,6 +171,29 @@ public final class EventBatch {
         personalOffsetsByUserId.computeIfAbsent(userId, _ -> new BitSet(0)).set(offset);
     }
 
+    /** Tests the first condition of a cheap rule on all events, so that later users skip most rules without a copy of a set. */
+    private boolean mayMatch(PushRule rule, BitSet offsets) {
+        PushCondition condition =
+                rule.conditions().isEmpty() ? null : rule.conditions().getFirst();
+        if (condition == null || condition instanceof PushCondition.MemberCount) {
+            return true;
+        }
+        Result result = getResult(condition);
+        if (result.testedCount < eventsByOffset.size()) {
+            retainMatches(condition, (BitSet) shownOffsets.clone());
+        }
+        return result.matchingOffsets.intersects(offsets);
+    }
+
+    private Result getResult(PushCondition condition) {
+        Result result = resultsByCondition.get(condition);
+        if (result == null) {
+            result = new Result();
+            resultsByCondition.put(condition, result);
+        }
+        return result;
+    }
+
     /** Removes the events that fail {@code condition} from {@code offsets}, which is not empty. */
     private void retainMatches(PushCondition condition, BitSet offsets) {
         if (condition instanceof PushCondition.MemberCount) {
@@ -167,14 +203,20 @@ public final class EventBatch {
             }
             return;
         }
-        Result result = resultsByCondition.computeIfAbsent(condition, _ -> new Result(new BitSet(0), new BitSet(0)));
+        Result result = getResult(condition);
+        if (result.testedCount == eventsByOffset.size()) {
+            offsets.and(result.matchingOffsets);
+            return;
+        }
         BitSet untested = (BitSet) offsets.clone();
         untested.andNot(result.testedOffsets);
         if (!untested.isEmpty()) {
+            int untestedCount = untested.cardinality();
             result.testedOffsets.or(untested);
+            result.testedCount += untestedCount;
             if (condition instanceof PushCondition.Matches matches
                     && matches.matchesWords()
-                    && untested.cardinality() >= MIN_INDEXED_EVENTS) {
+                    && untestedCount >= MIN_INDEXED_EVENTS) {
                 indexBodies().retainCandidates(matches.glob(), untested);
             }
             for (int offset = untested.nextSetBit(0); offset >= 0; offset = untested.nextSetBit(offset + 1)) {

@@ -78,7 +78,7 @@ public final class RoomRules {
     }
 
     /** Returns the greatest cost of an evaluation, as a multiple of that of the predefined rules. */
-    int getCostFactor() {
+    public int getCostFactor() {
         return costFactor;
     }
 

@@ -2,7 +2,6 @@ package org.dunmore.weft.server.client.pusher;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -21,7 +20,6 @@ import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
@@ -35,6 +33,7 @@ import org.dunmore.weft.server.feed.FeedConsumer;
 /** Finds, for each user with a pusher, the highlights and the last other notifying event among a room's new events. */
 final class PushScanner implements FeedConsumer {
     private static final int MAX_EVENTS_PER_SLICE = 2048;
+    private static final int SLICE_SHRINK_FACTOR = 8;
     private static final int MAX_LIVE_EVENTS_PER_SLICE = 256;
     private static final int MAX_CACHED_ROOMS = 4096;
 
@@ -53,6 +52,9 @@ final class PushScanner implements FeedConsumer {
 
     /** The rooms whose cursor waits for lost pushers, with the length up to which all present pushers are served. */
     private final Map<RoomId, Integer> idleLengthsByRoom = new HashMap<>();
+
+    /** It falls after a slice that took too long, and grows slowly. */
+    private int maxSliceLength = MAX_EVENTS_PER_SLICE;
 
     /** The users for whom a scan runs, and which of their pushers get its result. */
     private record Audience(List<String> userIds, Predicate<Pusher.Key> pusherFilter) {}
@@ -168,39 +170,23 @@ final class PushScanner implements FeedConsumer {
         }
         RoomView view = timeline.views().getView(room);
         List<Recipient> recipients = createRecipients(view, audience.userIds);
-        List<Recipient> customRecipients =
-                recipients.stream().filter(Recipient::hasCustomRules).toList();
         int position = Math.clamp(
                 recipients.stream().mapToInt(Recipient::getStartPosition).min().orElseThrow(),
                 startPosition,
                 endPosition);
-        int sliceEndPosition = Math.min(endPosition, position + MAX_EVENTS_PER_SLICE);
-        long deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
-        IntList textPositions = new IntArrayList();
-        IntList voidPositions = new IntArrayList();
-        while (position < sliceEndPosition) {
-            // Without custom rules, plain text is no highlight, so only the last one needs to be parsed.
-            boolean isText = isPlainText(room, position);
-            if (isText) {
-                textPositions.add(position);
-            }
-            List<Recipient> eventRecipients = isText ? customRecipients : recipients;
-            StoredEvent event = room.getEvent(position);
-            if (!eventRecipients.isEmpty() && event.isAccepted() && !event.isMerge() && view.isVoid(event)) {
-                voidPositions.add(position);
-            }
-            offerEvent(view, position++, eventRecipients);
-            if (System.nanoTime() - deadlineNanos > 0) {
-                break;
-            }
+        PushSlice slice = new PushSlice(messageIndexes.apply(room), view, recipients);
+        int nextPosition = slice.offerEvents(position, Math.min(endPosition, position + maxSliceLength), endPosition);
+        if (nextPosition < 0) {
+            maxSliceLength = Math.max(1, maxSliceLength / SLICE_SHRINK_FACTOR);
+            return position;
         }
-        sealedEvents.addPositions(room, voidPositions);
+        maxSliceLength = Math.min(MAX_EVENTS_PER_SLICE, maxSliceLength + maxSliceLength / SLICE_SHRINK_FACTOR + 1);
+        sealedEvents.addPositions(room, slice.getVoidPositions());
         for (Recipient recipient : recipients) {
-            recipient.offerLastText(textPositions);
             recipient.dropHighlights(notifiedPositions);
             recipient.queueNotifications(sender, invites, audience.pusherFilter);
         }
-        return position;
+        return nextPosition;
     }
 
     /** Scans one slice of what was skipped before {@code endPosition} for {@code userIds}, and removes the finished ones. Returns whether none remains. */

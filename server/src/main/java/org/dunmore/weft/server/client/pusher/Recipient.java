@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -12,6 +13,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.server.client.push.EventBatch;
 import org.dunmore.weft.server.client.push.PushEvent;
 import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.push.RoomRules;
@@ -28,6 +30,8 @@ final class Recipient {
 
     /** The last notifying events that are no highlights. */
     private final IntSortedSet otherPositions = new IntAVLTreeSet();
+
+    private boolean areOthersSuperseded;
 
     Recipient(String userId, RoomView view, RoomRules rules) {
         this.userId = userId;
@@ -53,41 +57,71 @@ final class Recipient {
         return rules.getMode() == RoomRules.Mode.CUSTOM;
     }
 
+    RoomRules getRules() {
+        return rules;
+    }
+
+    /** Returns whether a text that names nobody can add to this user's notifications. */
+    boolean needsPlainTexts() {
+        return hasCustomRules() || (rules.getMode() == RoomRules.Mode.PREDEFINED && !areOthersSuperseded);
+    }
+
     void offerEvent(int position, PushEvent event) {
-        if (position < startPosition
-                || answeredPositions.contains(position)
-                || event.getSender().equals(userId)) {
-            return;
-        }
-        PushRules.Outcome outcome = rules.evaluateRules(event, userId).outcome();
-        if (outcome == PushRules.Outcome.NONE
-                || !(access.isJoined()
-                        ? position > startPosition && access.canSee(position)
-                        : position == startPosition)) {
-            return;
-        }
-        if (outcome == PushRules.Outcome.HIGHLIGHT) {
-            highlightPositions.add(position);
-        } else {
-            otherPositions.add(position);
-            if (otherPositions.size() > PendingPushes.MAX_OTHER_EVENTS_PER_ROOM) {
-                otherPositions.remove(otherPositions.firstInt());
+        PushRules.Outcome outcome =
+                position < startPosition || event.getSender().equals(userId)
+                        ? PushRules.Outcome.NONE
+                        : rules.evaluateRules(event, userId).outcome();
+        if (outcome != PushRules.Outcome.NONE && isDue(position)) {
+            if (outcome == PushRules.Outcome.HIGHLIGHT) {
+                highlightPositions.add(position);
+            } else {
+                addOther(position);
             }
         }
     }
 
-    /** Offers the last visible ones of the plain texts at the ascending {@code positions}. */
-    void offerLastText(IntList positions) {
-        if (rules.getMode() != RoomRules.Mode.PREDEFINED || !access.isJoined()) {
-            return;
-        }
-        for (int index = positions.size() - 1;
-                index >= 0 && positions.getInt(index) > getSupersededPosition();
-                index--) {
-            PushEvent event = PushEvent.readEvent(view, positions.getInt(index));
-            if (event != null) {
-                offerEvent(positions.getInt(index), event);
+    /** Has the effect of {@link #offerEvent} for the {@code offsets} of {@code batch}, which starts at {@code batchPosition}. */
+    void offerBatch(EventBatch batch, int batchPosition, BitSet offsets) {
+        EventBatch.Outcomes outcomes = batch.evaluateRules(rules, userId, offsets);
+        BitSet highlights = outcomes.highlights();
+        for (int offset = highlights.nextSetBit(0); offset >= 0; offset = highlights.nextSetBit(offset + 1)) {
+            if (isDue(batchPosition + offset)) {
+                highlightPositions.add(batchPosition + offset);
             }
+        }
+        BitSet others = outcomes.notifications();
+        others.andNot(highlights);
+        for (int offset = others.length() - 1;
+                offset >= 0 && !areOthersSuperseded && !hasAllOthers();
+                offset = others.previousSetBit(offset - 1)) {
+            if (isDue(batchPosition + offset)) {
+                addOther(batchPosition + offset);
+            }
+        }
+    }
+
+    /** Forgets the offered events, which a later slice offers again. If they would replace all others, no other is collected. */
+    void endLookAhead() {
+        areOthersSuperseded = hasAllOthers();
+        highlightPositions.clear();
+        otherPositions.clear();
+    }
+
+    private boolean hasAllOthers() {
+        return otherPositions.size() == PendingPushes.MAX_OTHER_EVENTS_PER_ROOM;
+    }
+
+    private boolean isDue(int position) {
+        return !answeredPositions.contains(position)
+                && (access.isJoined()
+                        ? position > startPosition && access.canSee(position)
+                        : position == startPosition);
+    }
+
+    private void addOther(int position) {
+        otherPositions.add(position);
+        if (otherPositions.size() > PendingPushes.MAX_OTHER_EVENTS_PER_ROOM) {
+            otherPositions.remove(otherPositions.firstInt());
         }
     }
 
@@ -116,13 +150,6 @@ final class Recipient {
                     highlightPositions.intStream().mapToObj(this::getEventId).toList(),
                     otherPositions.intStream().mapToObj(this::getEventId).toList());
         }
-    }
-
-    /** Returns the position up to which no further event can enter {@link #otherPositions}. */
-    private int getSupersededPosition() {
-        return otherPositions.size() < PendingPushes.MAX_OTHER_EVENTS_PER_ROOM
-                ? startPosition
-                : otherPositions.firstInt();
     }
 
     private String getEventId(int position) {
