@@ -460,9 +460,9 @@ class ApplicationServiceTest {
                             createNamespace("!none")));
             ApiFixture.runOnLoop(() -> server.restartServer(ServerConfig.Registration.OPEN, true));
             for (User user : List.of(amal, server.registerUser("bo"))) {
-                IntStream.range(0, 32)
-                        .forEach(index -> user.startRequest(
-                                "POST", "/join/#radio_" + user.id.charAt(1) + index + ":a.test", "{}"));
+                for (int index = 0; index < 32; index++) {
+                    var _ = user.startRequest("POST", "/join/#radio_" + user.id.charAt(1) + index + ":a.test", "{}");
+                }
             }
 
             amal.joinRoom("#radio_more:a.test").assertError(429, "M_LIMIT_EXCEEDED");

@@ -76,7 +76,9 @@ class UserLimitsTest {
         CompletableFuture<Void> history = new CompletableFuture<>();
         server.gateway.historyFetcher =
                 id -> id.toString().equals(remoteId) ? history : CompletableFuture.completedFuture(null);
-        IntStream.range(0, 32).forEach(_ -> bo.startRequest("POST", "/join/" + remoteId + "?via=dead.test", "{}"));
+        IntStream.range(0, 32).forEach(_ -> {
+            var _ = bo.startRequest("POST", "/join/" + remoteId + "?via=dead.test", "{}");
+        });
 
         bo.post("/join/" + remoteId + "?via=dead.test", "{}").assertError(429, "M_LIMIT_EXCEEDED");
         bo.post("/join/" + roomId + "?via=dead.test", "{}").assertOk();
@@ -93,7 +95,9 @@ class UserLimitsTest {
         User remoteUser = remoteServer.registerUser("remote");
         server.gateway.reachablePeers.put("b.test", remoteServer.gateway);
         server.gateway.silentPeerNames.add("dead.test");
-        IntStream.range(0, 600).forEach(index -> bo.startRequest("GET", "/profile/@user" + index + ":dead.test", ""));
+        IntStream.range(0, 600).forEach(index -> {
+            var _ = bo.startRequest("GET", "/profile/@user" + index + ":dead.test", "");
+        });
 
         bo.get("/profile/" + amal.id).assertOk();
         bo.get("/profile/" + remoteUser.id).assertOk();

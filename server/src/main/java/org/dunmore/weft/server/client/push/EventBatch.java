@@ -45,7 +45,7 @@ public final class EventBatch {
     private final Map<String, BitSet> personalOffsetsByUserId = new HashMap<>(2);
 
     /** {@link PushRule} interns its conditions. */
-    private final Map<PushCondition, Result> resultsByCondition = new IdentityHashMap<>();
+    private final IdentityHashMap<PushCondition, Result> resultsByCondition = new IdentityHashMap<>();
 
     private @Nullable BigramIndex bodyIndex;
     private int eventBytes;
