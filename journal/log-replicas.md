@@ -18,6 +18,12 @@ Uploads had the opposite fault: nothing entered the log during any gap, so a dis
 Each replica already had its own set of unsent records, so no new cursor was needed.
 With the fastest replica setting the window, two far replicas kept a link of 256 kbit/s full, and a message waited over 2.5 s. The common window had left pauses by accident. Chunks now leave a far link idle for half of the time.
 
+This change alone, on nine real servers with the six-hour backlog of `long-outage` (a floor of 281 s). Old and new ran at the same time on four shared cores:
+
+| Seed | Heal before, s | After |
+|---|---|---|
+| 21 | 447 | 389 |
+
 ## Logs on the seeds
 
 **Problem.** 1,000 real servers logged 715 times that a replica had no space. The guess was their shared disk. The cause was the limit of 32 owners.
@@ -55,7 +61,7 @@ Servers with their rows and with working passwords, one run each:
 **The cost of the third change.** A replica at another site may have been replaced while it was unreachable, and not have been contacted since. If the whole site is then lost, its old passwords work until the substitute answers, which ends the logins made with them.
 Its old logins already worked in that time ([why](outdated-replica-credentials.md)). Waiting for every server closes that window, but in a federation with camps that wait does not end.
 
-**Metered sites** kept all their replicas at home, so a fire lost every account. They now send rows to one other site, at most once a minute. Rooms and messages stay within the site, because they are most of the bytes.
+**Metered sites** kept all their replicas at home, so a fire lost every account. They now send rows to one other site, at most once a minute. Rooms and uploads stay within the site, because they are most of the bytes.
 
 ## A peer's log on a small disk
 

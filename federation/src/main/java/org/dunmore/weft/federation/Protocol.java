@@ -35,6 +35,7 @@ public interface Protocol {
             LogMessage.FEATURE,
             ArchiveMessage.FEATURE,
             MailboxMessage.FEATURE,
+            MailboxMessage.HomeRequest.FEATURE,
             BatchCodec.FEATURE,
             IdShortener.FEATURE,
             CiphertextCodec.FEATURE,

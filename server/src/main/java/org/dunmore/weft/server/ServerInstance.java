@@ -251,6 +251,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 .setSpareBytes(() -> database.measureAvailableBytes()
                         - (GroupCommitter.RESUME_BYTES - GroupCommitter.RESERVE_BYTES));
         node.getLogHost().setSpareBytes(this::computeSpareBytes);
+        node.getMailbox().setSpareBytes(this::computeSpareBytes);
         node.getServerLog().getUploadBudget().setSpareBytes(this::computeSpareBytes);
         node.getServerLog().setRecoveryKey(RecoveryKeyFile.fromConfig(config).readPublicKey());
         node.getServerLog().startReplication();

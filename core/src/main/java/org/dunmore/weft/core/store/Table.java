@@ -252,7 +252,7 @@ public enum Table {
     RETENTION(0x8E, Kind.SALVAGED, Restore.SALVAGE, RoomDeletion.PREFIX),
     SALVAGED_EXPIRIES(0x8F, Kind.SALVAGED, Restore.SALVAGE, RoomDeletion.KEEP),
 
-    // Encryption keys and to-device messages: 0xE0-0xF3
+    // Encryption keys and to-device messages: 0xE0-0xF3, 0xFA
     DEVICE_KEYS(0xE0, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     CROSS_SIGNING_KEYS(0xE1, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     SIGNED_MASTER_KEYS(0xE2, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
@@ -278,8 +278,9 @@ public enum Table {
     MAILBOX_FORWARDED(0xF1, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     MAILBOX_RECEIPTS(0xF2, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     MAILBOX_APPLIED(0xF3, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
+    MAILBOX_PROGRESS(0xFA, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
 
-    // Reports of all servers: 0xF8-0xFB
+    // Reports of all servers: 0xF8-0xF9, 0xFB
     REPORTS(0xF8, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     LAST_CONTACTS(0xF9, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     ABSENCE_DURATIONS(0xFB, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),

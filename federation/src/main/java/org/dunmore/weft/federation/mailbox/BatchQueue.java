@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The unacknowledged batches from one origin to one destination. */
 abstract class BatchQueue {
-    private static final long POLL_MILLIS = 1000;
+    static final long POLL_MILLIS = 1000;
 
     final MailboxContext context;
     final QueueId queueId;
@@ -38,7 +38,7 @@ abstract class BatchQueue {
         this.context = context;
         this.queueId = queueId;
         this.table = table;
-        hopSelector = new HopSelector(context, queueId);
+        hopSelector = new HopSelector(this);
         alarm = new Alarm(context.getScheduler(), this::sendBatches);
     }
 
@@ -51,6 +51,20 @@ abstract class BatchQueue {
 
     /** Runs before batches leave, and returns whether they may. */
     abstract boolean prepareQueue();
+
+    boolean mayUseHomes() {
+        return true;
+    }
+
+    /** Returns after how long the queue selects its hops again, unless something wakes it. */
+    long getPollMillis() {
+        return POLL_MILLIS;
+    }
+
+    /** Returns whether a new connection to {@code peer} should wake the queue. */
+    final boolean mayUsePeer(Peer peer) {
+        return peer.getName().equals(queueId.destination()) || getPollMillis() == POLL_MILLIS;
+    }
 
     final boolean isOwn() {
         return queueId.origin().equals(context.getServerName());
@@ -142,7 +156,7 @@ abstract class BatchQueue {
         if (!pending) {
             return;
         }
-        alarm.wakeAfter(POLL_MILLIS);
+        alarm.wakeAfter(getPollMillis());
         hopSelector
                 .selectHops(firstPosition)
                 .forEach(connection -> openLink(connection).sendBatches());

@@ -62,6 +62,10 @@ record BatchReceipt(QueueId queueId, long position, byte[] signedBytes) {
         store.listKeys(startKey(queueId).toByteArray()).forEach(store::delete);
     }
 
+    static void deleteReceipt(KeyValueStore store, Series series) {
+        store.delete(createKey(series));
+    }
+
     Series getSeries() {
         return Series.fromPosition(queueId, position);
     }

@@ -2,9 +2,7 @@ package org.dunmore.weft.federation.mailbox;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,36 +10,40 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
 import org.jspecify.annotations.Nullable;
 
 /** The batches of other origins that this server stores and forwards, in one queue for each series. They are copies, so it may refuse or delete any. */
 final class ForwardedQueues {
-    private static final int MAX_BYTES_PER_ORIGIN = 32 << 20;
-    private static final int MAX_BYTES = 256 << 20;
-    private static final int MAX_QUEUE_COUNT = 4096;
-    private static final int MAX_QUEUES_PER_ORIGIN = 512;
+    /** Waiting queues together poll at most this often, so that a home with thousands of them stays idle. */
+    private static final int POLLS_PER_SECOND = 256;
 
-    /** A queue is deleted after this much running time without a new batch or receipt. */
-    private static final long EXPIRY_MILLIS = Duration.ofDays(30).toMillis();
+    /** A queue does not count as waiting for this long after a new batch or receipt. */
+    private static final long ACTIVE_MILLIS = 10_000;
 
     private final MailboxContext context;
     private final KeyValueStore store;
     private final Map<Series, ForwardedQueue> queues = new LinkedHashMap<>();
-    private final Map<String, Integer> byteCountsByOrigin = new HashMap<>();
-    private final Map<String, Integer> queueCountsByOrigin = new HashMap<>();
-    private int byteCount;
+    private final ForwardingQuota quota = new ForwardingQuota();
+    private final ForwardingExpiry expiry;
 
     ForwardedQueues(MailboxContext context) {
         this.context = context;
         store = context.getStore();
+        expiry = new ForwardingExpiry(context, this::deleteSeries);
     }
 
     void loadQueues() {
         store.scanPrefix(Table.MAILBOX_FORWARDED.createKey(), (_, batch) -> {
-            addByteCount(openQueue(Batch.parseHeader(batch)).queueId, MailboxContext.countBytes(batch));
+            quota.addUsage(openQueue(Batch.parseHeader(batch)).queueId, 0, MailboxContext.countBytes(batch));
             return true;
         });
+        queues.keySet().forEach(expiry::addIfAbsent);
+    }
+
+    ForwardingQuota getQuota() {
+        return quota;
     }
 
     Collection<? extends BatchQueue> getQueues() {
@@ -63,11 +65,7 @@ final class ForwardedQueues {
 
     boolean hasSpace(Series series) {
         QueueId queueId = series.queueId();
-        return byteCount < MAX_BYTES
-                && byteCountsByOrigin.getOrDefault(queueId.origin(), 0) < MAX_BYTES_PER_ORIGIN
-                && (queues.containsKey(series)
-                        || (queues.size() < MAX_QUEUE_COUNT
-                                && queueCountsByOrigin.getOrDefault(queueId.origin(), 0) < MAX_QUEUES_PER_ORIGIN))
+        return quota.hasSpace(queueId, !queues.containsKey(series))
                 && context.peers().findPeer(queueId.destination()) != null;
     }
 
@@ -85,7 +83,12 @@ final class ForwardedQueues {
             queue.setSource(source.getPeer());
         }
         store.put(queue.createKey(batch.position()), signedBytes);
-        addByteCount(batch.queueId(), MailboxContext.countBytes(signedBytes));
+        quota.addUsage(batch.queueId(), 0, MailboxContext.countBytes(signedBytes));
+        quota.chargeCopy(
+                batch.queueId().origin(),
+                signedBytes.length,
+                context.getScheduler().getNow());
+        expiry.recordProgress(batch.getSeries());
         queue.lastProgressMillis = context.getScheduler().getNow();
         queue.wakeQueue();
         return BatchOutcome.NEW;
@@ -94,9 +97,11 @@ final class ForwardedQueues {
     /** Takes a receipt whose signature is verified, and passes it to the queue's peers. Returns whether it deleted batches. */
     boolean applyReceipt(BatchReceipt receipt, @Nullable Connection source) {
         ForwardedQueue queue = queues.get(receipt.getSeries());
-        if (context.peers().findPeer(receipt.queueId().origin()) == null
-                || !receipt.storeIfHighest(store)
-                || queue == null) {
+        if (context.peers().findPeer(receipt.queueId().origin()) == null || !receipt.storeIfHighest(store)) {
+            return false;
+        }
+        expiry.recordProgress(receipt.getSeries());
+        if (queue == null) {
             return false;
         }
         List<byte[]> keys = queue.listKeys(receipt.position());
@@ -105,46 +110,53 @@ final class ForwardedQueues {
                     .filter(connection -> !connection.equals(source))
                     .forEach(connection -> connection.sendMessage(receipt.toMessage()));
             queue.lastProgressMillis = context.getScheduler().getNow();
+            context.getHomes().recordReceipt(receipt.queueId().destination(), source);
             deleteBatches(queue, keys);
         }
         return !keys.isEmpty();
     }
 
-    void deleteExpiredQueues() {
-        for (ForwardedQueue queue : List.copyOf(queues.values())) {
-            if (context.getScheduler().getNow() - queue.lastProgressMillis > EXPIRY_MILLIS) {
-                deleteBatches(queue, queue.listKeys(Batch.MAX_POSITION));
-            }
+    /** Call it once an hour. */
+    void advanceHour() {
+        expiry.advanceHour();
+    }
+
+    void wakeQueues(String destination) {
+        queues.values().stream()
+                .filter(queue -> queue.queueId.destination().equals(destination))
+                .forEach(BatchQueue::wakeQueue);
+    }
+
+    private void deleteSeries(Series series) {
+        ForwardedQueue queue = queues.get(series);
+        if (queue != null) {
+            deleteBatches(queue, queue.listKeys(Batch.MAX_POSITION));
         }
+        BatchReceipt.deleteReceipt(store, series);
     }
 
     private ForwardedQueue openQueue(Batch batch) {
         return queues.computeIfAbsent(batch.getSeries(), series -> {
-            queueCountsByOrigin.merge(series.queueId().origin(), 1, Integer::sum);
+            quota.addUsage(series.queueId(), 1, 0);
             return new ForwardedQueue(series, batch.generationSum());
         });
     }
 
     private void deleteBatches(ForwardedQueue queue, List<byte[]> keys) {
         for (byte[] key : keys) {
-            addByteCount(queue.queueId, -MailboxContext.countBytes(requireNonNull(store.get(key))));
+            quota.addUsage(queue.queueId, 0, -MailboxContext.countBytes(requireNonNull(store.get(key))));
             store.delete(key);
         }
         queue.skipKeys(keys);
         if (queue.isEmpty() && queues.remove(queue.series, queue)) {
-            queueCountsByOrigin.merge(queue.queueId.origin(), -1, Integer::sum);
+            quota.addUsage(queue.queueId, -1, 0);
         }
-    }
-
-    private void addByteCount(QueueId queueId, int difference) {
-        byteCountsByOrigin.merge(queueId.origin(), difference, Integer::sum);
-        byteCount += difference;
     }
 
     private final class ForwardedQueue extends BatchQueue {
         final Series series;
         final long generationSum;
-        long lastProgressMillis;
+        long lastProgressMillis = Scheduler.DISTANT_PAST;
 
         ForwardedQueue(Series series, long generationSum) {
             super(
@@ -155,7 +167,18 @@ final class ForwardedQueues {
                     series.getEndPosition());
             this.series = series;
             this.generationSum = generationSum;
-            lastProgressMillis = context.getScheduler().getNow();
+        }
+
+        @Override
+        boolean mayUseHomes() {
+            return quota.mayCopy(queueId.origin(), context.getScheduler().getNow());
+        }
+
+        @Override
+        long getPollMillis() {
+            boolean isWaiting = context.getScheduler().getNow() - lastProgressMillis > ACTIVE_MILLIS
+                    && context.peers().findConnection(queueId.destination()) == null;
+            return POLL_MILLIS * (1 + (isWaiting ? queues.size() / POLLS_PER_SECOND : 0));
         }
 
         @Override

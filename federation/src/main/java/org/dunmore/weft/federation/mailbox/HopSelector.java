@@ -3,7 +3,10 @@ package org.dunmore.weft.federation.mailbox;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
@@ -12,9 +15,10 @@ import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the connections for one queue: that to the destination, or else those to the servers that share an encrypted room with
- * both ends, because the room's events take those paths too. Many servers may then hold the queue, so only its origin's direct
- * connection crosses a link between sites at once. Any other does once the queue is stalled although that link has space.
+ * Selects the connections for one queue: that to the destination, or else those to the {@link Homes}, and to the servers that
+ * share an encrypted room with both ends, because the room's events take those paths too. Many servers may then hold the queue,
+ * so only its origin and its homes cross a link between sites at once. Any other does once the queue is stalled although that
+ * link has space.
  */
 final class HopSelector {
     /** A queue without a receipt for this long is stalled. One for an unreachable destination is stalled at once. */
@@ -29,8 +33,14 @@ final class HopSelector {
     /** A stalled queue uses one more server of another site in each such interval. */
     private static final long FANOUT_INTERVAL_MILLIS = 15_000;
 
+    /** The second home waits this long for a queue's progress while the first delivers other queues. */
+    private static final long MAX_SECOND_HOME_WAIT_MILLIS = 60_000;
+
+    private final BatchQueue queue;
     private final MailboxContext context;
     private final MailboxPeers peers;
+    private final Homes homes;
+    private final HomeUpload homeUpload;
     private final QueueId queueId;
     private final long graceMillis;
     private long firstPosition;
@@ -41,19 +51,36 @@ final class HopSelector {
     private long lastProgressMillis;
     private long lastCongestionMillis = Scheduler.DISTANT_PAST;
 
-    HopSelector(MailboxContext context, QueueId queueId) {
-        this.context = context;
-        this.queueId = queueId;
+    /** When a server other than the origin last sent a new batch, until the homes have been asked what they hold. */
+    private long lastCopyMillis = Scheduler.DISTANT_PAST;
+
+    /** The connection on which the destination has asked for this queue, once the queue has begun to use it. */
+    private @Nullable Connection requestingConnection;
+
+    HopSelector(BatchQueue queue) {
+        this.queue = queue;
+        context = queue.context;
+        queueId = queue.queueId;
+        homes = context.getHomes();
+        homeUpload = new HomeUpload(queue, homes);
         peers = context.peers();
         graceMillis = (long) GRACE_MILLIS + context.getScheduler().drawRandom(2 * GRACE_MILLIS);
     }
 
+    /** Returns after how long a transfer on {@code connection} counts as stalled. */
+    static long getStallMillis(Connection connection) {
+        return Math.max(STALL_MILLIS, connection.getPeer().getPeriodMillis());
+    }
+
     void setSource(Peer source) {
         remoteSource = source.isShared() ? source : null;
+        lastCopyMillis = source.getName().equals(queueId.origin())
+                ? Scheduler.DISTANT_PAST
+                : context.getScheduler().getNow();
     }
 
     /** Also requests a connection to the destination. {@code position} is that of the queue's first batch. */
-    List<Connection> selectHops(long position) {
+    Collection<Connection> selectHops(long position) {
         long now = context.getScheduler().getNow();
         if (position != firstPosition) {
             firstPosition = position;
@@ -64,19 +91,62 @@ final class HopSelector {
         if (destination == null) {
             return List.of();
         }
-        boolean sendsDirectly = isOwn || !destination.isShared() || getOverdueMillis(destination, now) >= 0;
+        Connection direct = peers.findConnection(destination.getName());
+        boolean sendsDirectly = isOwn
+                || !destination.isShared()
+                || (direct != null && isRequested(direct, now))
+                || getOverdueMillis(destination, now) >= 0;
         if (sendsDirectly) {
             peers.requestContact(
                     destination.getName(),
                     isOwn || !destination.isShared() ? DialPriority.REQUIRED : DialPriority.LAZY);
         }
-        Connection direct = peers.findConnection(destination.getName());
-        if (direct != null || !sendsDirectly) {
-            return direct != null && sendsDirectly ? List.of(direct) : List.of();
+        if (direct != null && sendsDirectly) {
+            return List.of(direct);
         }
-        return destination.isUnreachable() || remoteSource != null || now - lastProgressMillis >= STALL_MILLIS
-                ? selectIntermediates(now)
-                : List.of();
+        boolean isStalled = destination.isUnreachable() || now - lastProgressMillis >= STALL_MILLIS;
+        Set<Connection> hops = new LinkedHashSet<>();
+        if ((isStalled || !isOwn) && queue.mayUseHomes()) {
+            hops.addAll(selectHomes(isOwn, destination, now));
+        }
+        if (sendsDirectly && (isStalled || remoteSource != null)) {
+            hops.addAll(selectIntermediates(now));
+        }
+        return hops;
+    }
+
+    /** The first home of a camp sends at once. The second learns of its progress from the receipts, and sends if that stalls or lasts long. */
+    private boolean isRequested(Connection direct, long now) {
+        Homes.Request request = homes.findRequest(direct);
+        if (request != null) {
+            long waitMillis = now - Math.max(lastProgressMillis, request.getReceivedMillis());
+            long silenceMillis = Math.min(waitMillis, now - request.getLastReceiptMillis());
+            if (request.isFirstHome()
+                    || silenceMillis >= getStallMillis(direct)
+                    || waitMillis >= MAX_SECOND_HOME_WAIT_MILLIS) {
+                requestingConnection = direct;
+            }
+        }
+        return direct.equals(requestingConnection);
+    }
+
+    /** A camp passes on only its own queues, because its uplink is thin. */
+    private List<Connection> selectHomes(boolean isOwn, Peer destination, long now) {
+        if (homes.isOwnSiteCamp()) {
+            return isOwn ? homeUpload.selectHomes(now) : List.of();
+        }
+        Peer origin = context.peerManager().getDirectory().getPeer(queueId.origin());
+        List<Connection> connections = homes.connectSharedHomes(origin, destination);
+        if (lastCopyMillis == Scheduler.DISTANT_PAST) {
+            return connections;
+        }
+        // The source is probably sending the same batches to the other homes.
+        if (now - lastCopyMillis < STALL_MILLIS) {
+            return List.of();
+        }
+        lastCopyMillis = Scheduler.DISTANT_PAST;
+        connections.forEach(connection -> queue.openLink(connection).requestOffer());
+        return connections;
     }
 
     private List<Connection> selectIntermediates(long now) {

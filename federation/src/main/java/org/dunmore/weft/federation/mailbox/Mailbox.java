@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
@@ -29,6 +30,7 @@ public final class Mailbox implements MailboxGateway {
     private static final long SWEEP_TASK_INTERVAL_MILLIS = 1000;
 
     private final MailboxContext context;
+    private final Homes homes;
     private final RecordRequests requests;
     private final RecordResponder responder;
     private final RecordGossip gossip;
@@ -46,11 +48,13 @@ public final class Mailbox implements MailboxGateway {
         context = new MailboxContext(
                 node,
                 peers,
-                new MailboxPeers(peers),
+                new MailboxPeers(peers, node.scheduler()),
                 signatures,
                 new RecordStore(node.store(), signatures, node.scheduler()),
                 serverLog,
-                () -> requireNonNull(handler));
+                () -> requireNonNull(handler),
+                this::getHomes);
+        homes = new Homes(context);
         requests = new RecordRequests(context);
         responder = new RecordResponder(context);
         gossip = new RecordGossip(context);
@@ -71,7 +75,23 @@ public final class Mailbox implements MailboxGateway {
         forwardedQueues.loadQueues();
         streamQueues().forEach(BatchQueue::wakeQueue);
         publisher.startPublishing();
+        homes.wakeHomes();
         scheduleSweep(new ArrayDeque<>());
+    }
+
+    /** Sets the free space of this disk above its reserve. The batches of other servers take a small part of it. */
+    public void setSpareBytes(LongSupplier bytes) {
+        forwardedQueues.getQuota().setSpareBytes(bytes);
+    }
+
+    public MailboxStatus getStatus() {
+        return new MailboxStatus(
+                homes.listOwnHomeNames(),
+                outboundQueues.getQueues().stream()
+                        .filter(BatchQueue::isPending)
+                        .map(queue -> queue.queueId.destination())
+                        .toList(),
+                forwardedQueues.getQuota().getUsagesByDestination());
     }
 
     @Override
@@ -176,7 +196,10 @@ public final class Mailbox implements MailboxGateway {
                 && outboundQueues.findQueue(connection.getPeer().getName()) != null) {
             receiver.handleHello(connection);
         }
-        streamQueues().filter(BatchQueue::isPending).forEach(BatchQueue::wakeQueue);
+        homes.handleHello(connection);
+        streamQueues()
+                .filter(queue -> queue.isPending() && queue.mayUsePeer(connection.getPeer()))
+                .forEach(BatchQueue::wakeQueue);
     }
 
     /** The peer may have a new key. */
@@ -190,6 +213,8 @@ public final class Mailbox implements MailboxGateway {
         sitePuller.handleDisconnected(connection);
         sharedPuller.handleDisconnected(connection);
         requests.handleDisconnected(connection);
+        homes.handleDisconnected(connection);
+        context.peers().handleDisconnected(connection);
     }
 
     /** Returns the cost of {@code message}. The peer's budget does not pay for one that was requested or brought progress. */
@@ -219,7 +244,15 @@ public final class Mailbox implements MailboxGateway {
                 return requests.handleReply(connection, reply);
             }
             case MailboxMessage.QueueOffer offer -> receiver.handleOffer(connection, offer);
-            case MailboxMessage.QueueStatus status -> receiver.handleStatus(connection, status);
+            case MailboxMessage.QueueStatus status -> {
+                context.peers().openChannel(connection).recordStatus();
+                receiver.handleStatus(connection, status);
+            }
+            case MailboxMessage.HomeRequest request -> {
+                if (homes.handleRequest(connection, request)) {
+                    forwardedQueues.wakeQueues(connection.getPeer().getName());
+                }
+            }
             case MailboxMessage.SignedBatch batch -> {
                 return receiver.handleBatch(connection, batch.bytes());
             }
@@ -250,6 +283,7 @@ public final class Mailbox implements MailboxGateway {
     private void handleRecord(DeviceRecord record) {
         if (record.getOrigin().equals(context.getServerName())) {
             publisher.handleOwnRecord(record);
+            homes.wakeHomes();
             // Meanwhile the record supplements this disk's rows in the answers to local users.
             if (record.isOfUser() && context.serverLog().mayLackRows()) {
                 context.getHandler().handleRecordChange(record.getOwner());
@@ -281,12 +315,16 @@ public final class Mailbox implements MailboxGateway {
                 scheduler.getNow() + (tasks.isEmpty() ? SWEEP_INTERVAL_MILLIS : SWEEP_TASK_INTERVAL_MILLIS), () -> {
                     if (tasks.isEmpty()) {
                         tasks.addAll(outboundQueues.listSweepTasks());
-                        tasks.add(forwardedQueues::deleteExpiredQueues);
+                        tasks.add(forwardedQueues::advanceHour);
                     } else if (context.isStorageAvailable()) {
                         tasks.remove().run();
                     }
                     scheduleSweep(tasks);
                 });
+    }
+
+    private Homes getHomes() {
+        return homes;
     }
 
     private Stream<BatchQueue> streamQueues() {

@@ -15,7 +15,8 @@ record MailboxContext(
         Signatures signatures,
         RecordStore records,
         ServerLogGate serverLog,
-        Supplier<MailboxHandler> handlerSupplier) {
+        Supplier<MailboxHandler> handlerSupplier,
+        Supplier<Homes> homesSupplier) {
     /** A shorter payload counts as this long in each quota, which limits the number of rows. */
     static final int MIN_PAYLOAD_BYTES = 1024;
 
@@ -25,6 +26,10 @@ record MailboxContext(
 
     MailboxHandler getHandler() {
         return handlerSupplier.get();
+    }
+
+    Homes getHomes() {
+        return homesSupplier.get();
     }
 
     Scheduler getScheduler() {

@@ -1,14 +1,17 @@
 package org.dunmore.weft.federation.mailbox;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -16,17 +19,40 @@ import org.jspecify.annotations.Nullable;
 final class MailboxPeers {
     private final PeerManager peers;
     private final Set<String> unsupportedNames = new HashSet<>();
+    private final Set<String> namesWithoutHomeRequests = new HashSet<>();
+    private final Map<Connection, BatchChannel> channels = new HashMap<>();
+    private final Scheduler scheduler;
 
-    MailboxPeers(PeerManager peers) {
+    MailboxPeers(PeerManager peers, Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.peers = peers;
     }
 
     void handleHello(Connection connection) {
-        if (connection.hasFeature(MailboxMessage.FEATURE)) {
-            unsupportedNames.remove(connection.getPeer().getName());
+        recordFeature(connection, MailboxMessage.FEATURE, unsupportedNames);
+        recordFeature(connection, MailboxMessage.HomeRequest.FEATURE, namesWithoutHomeRequests);
+    }
+
+    private static void recordFeature(Connection connection, String feature, Set<String> lackingNames) {
+        if (connection.hasFeature(feature)) {
+            lackingNames.remove(connection.getPeer().getName());
         } else {
-            unsupportedNames.add(connection.getPeer().getName());
+            lackingNames.add(connection.getPeer().getName());
         }
+    }
+
+    void handleDisconnected(Connection connection) {
+        channels.remove(connection);
+    }
+
+    BatchChannel openChannel(Connection connection) {
+        return connection.isOpen()
+                ? channels.computeIfAbsent(connection, _ -> new BatchChannel(connection, scheduler))
+                : new BatchChannel(connection, scheduler);
+    }
+
+    boolean lacksHomeRequests(String serverName) {
+        return namesWithoutHomeRequests.contains(serverName);
     }
 
     Availability getAvailability(String serverName) {

@@ -27,12 +27,17 @@ final class QueueLink {
     private static final long MIN_OFFER_INTERVAL_MILLIS = 20_000;
     private static final long MAX_OFFER_INTERVAL_MILLIS = 3_600_000;
 
-    /** What {@link Mailbox#handleMessage} charges for the responses to one batch: its status, and a superseded receipt. */
+    /** What {@link Mailbox#handleMessage} charges for the responses to one batch or offer: its status, and a superseded receipt. */
     private static final int RESPONSE_COST = 550;
 
     private final BatchQueue queue;
     private final Connection connection;
+    private final BatchChannel channel;
     private final boolean isDirect;
+
+    /** Whether a home is at one end of the connection and a camp at the other, so that the window is that of the channel. */
+    private final boolean sharesWindow;
+
     private final Backoff backoff;
 
     /** Times the offers that ask for a receipt which may have been lost. */
@@ -47,7 +52,8 @@ final class QueueLink {
     /** The window on a WAN or a saturated path. It grows only while the statuses show no queue. */
     private int delayWindowBytes = INITIAL_DELAY_WINDOW_BYTES;
 
-    /** Whether the peer must first say what it holds. The destination is not asked, so that batches precede the events. */
+    /** Whether the peer must first say what it holds. The destination is not asked, so that batches precede the
+     * events, unless it is a camp and another holder may have delivered them. */
     private boolean needsOffer;
 
     /** Whether a batch was refused, so that the link starts again once all statuses have arrived. */
@@ -59,8 +65,22 @@ final class QueueLink {
         this.queue = queue;
         this.connection = connection;
         isDirect = connection.getPeer().getName().equals(queue.queueId.destination());
-        needsOffer = !isDirect;
+        channel = queue.context.peers().openChannel(connection);
+        Homes homes = queue.context.getHomes();
+        boolean deliversToCamp = isDirect && !queue.isOwn() && homes.isCamp(connection.getPeer());
+        sharesWindow = deliversToCamp || (!isDirect && queue.isOwn() && homes.isOwnSiteCamp());
+        needsOffer = !isDirect || deliversToCamp;
         backoff = new Backoff(MIN_RETRY_MILLIS, queue.isOwn() ? MAX_RETRY_MILLIS : MAX_FORWARDING_RETRY_MILLIS);
+    }
+
+    /** Returns whether the peer has said that it holds every batch. */
+    boolean isComplete() {
+        return !needsOffer && unansweredMessages.isEmpty() && queue.findNextPosition(sentPosition) == 0;
+    }
+
+    /** Asks what the peer holds before the next batch, because it may have received more from another server. */
+    void requestOffer() {
+        needsOffer = true;
     }
 
     void sendBatches() {
@@ -71,9 +91,10 @@ final class QueueLink {
         if (unansweredMessages.isEmpty()
                 && (needsOffer || (offerBackoff.getEndMillis() <= now && queue.findNextPosition(sentPosition) == 0))) {
             offerBackoff.recordFailure(now);
+            connection.grantAllowance(RESPONSE_COST);
             sendMessage(new MailboxMessage.QueueOffer(queue.queueId, queue.findNextPosition(0)), 0);
         }
-        while (!needsOffer && unansweredBytes <= getWindowBytes()) {
+        while (!needsOffer && hasWindow()) {
             long position = queue.findNextPosition(sentPosition);
             byte[] batch = position == 0 ? null : queue.readBatch(position);
             if (batch == null) {
@@ -127,6 +148,12 @@ final class QueueLink {
         }
     }
 
+    private boolean hasWindow() {
+        return sharesWindow
+                ? queue.findNextPosition(sentPosition) != 0 && channel.tryUseWindow(queue)
+                : unansweredBytes <= getWindowBytes();
+    }
+
     private int getWindowBytes() {
         Peer peer = connection.getPeer();
         int siteSize = peer.isShared() ? queue.context.peerManager().getSites().getOwnSiteSize() : 1;
@@ -139,6 +166,7 @@ final class QueueLink {
         unansweredMessages.add(
                 new SentMessage(byteCount, queue.context.getScheduler().getNow()));
         unansweredBytes += byteCount;
+        channel.recordSent(byteCount);
         connection.sendMessage(new Message.Mailbox(message));
     }
 }

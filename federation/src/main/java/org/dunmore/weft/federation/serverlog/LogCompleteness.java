@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * has dropped its copy, or all have lost theirs, it lasts until every server of the directory has answered. The second stage always does, because any
  * server can have become a replica in a split from the others.
  */
+@SuppressWarnings("EnumOrdinal") // The order of Answer is part of the data format.
 final class LogCompleteness {
     private static final byte[] KEY = Table.DATA_LOSS.createKey(3);
 

@@ -41,6 +41,7 @@ final class Replica {
     /** A replica without progress for this long no longer counts as the second copy of new chunks. */
     static final long STALL_TIMEOUT_MILLIS = 20_000;
 
+    private static final long MAX_POSTPONEMENT_MILLIS = 30_000;
     private static final long REFUSAL_PAUSE_MILLIS = 60_000;
     private static final long FAILURE_MILLIS = 3_600_000;
 
@@ -116,6 +117,7 @@ final class Replica {
     private boolean uploadsMerged;
     private long transferBalance;
     private long nextWriteMillis = Scheduler.DISTANT_PAST;
+    private long lastWriteMillis = Scheduler.DISTANT_PAST;
     private long pausedUntilMillis = Scheduler.DISTANT_PAST;
     private long failedUntilMillis = Scheduler.DISTANT_PAST;
     private long firstContactMillis = Scheduler.NEVER;
@@ -232,7 +234,7 @@ final class Replica {
         return selected && getFreeUploadBytes(100) >= 0;
     }
 
-    /** A metered link carries rooms and messages only if no replica at this site does, and never uploads. */
+    /** A metered link carries rooms only if no replica at this site does, and never uploads. */
     private RecordId getSendableEndId() {
         if (usesMeteredLink()
                 && owner.hasSiteCopy(ReplicaSelector.STALL_TIMEOUT_MILLIS, /* includesUploads= */ false)) {
@@ -283,6 +285,15 @@ final class Replica {
     void handleChange(RecordId id) {
         transferBalance--;
         reconcilers.values().forEach(reconciler -> reconciler.handleChange(id));
+    }
+
+    /** Leaves the link to another site to other traffic, but for at most {@link #MAX_POSTPONEMENT_MILLIS} after a write. */
+    void postponeWrite() {
+        if (peer.isShared()) {
+            long endMillis = Math.min(
+                    scheduler.getNow() + REMOTE_WRITE_INTERVAL_MILLIS, lastWriteMillis + MAX_POSTPONEMENT_MILLIS);
+            nextWriteMillis = Math.max(nextWriteMillis, endMillis);
+        }
     }
 
     void handleDisconnected() {
@@ -542,6 +553,7 @@ final class Replica {
         LogMessage.Write write = reconciler.createWrite(
                 channel.getBatchBytes(), defersChunks ? RecordId.FIRST_CHUNK : RecordId.END, owner.mayDelete());
         if (write != null) {
+            lastWriteMillis = scheduler.getNow();
             boolean isFull = write.updates().size() == LogMessage.MAX_RECORD_COUNT;
             wroteAll = !isFull && hasSentAll(reconciler);
             if (wroteAll || (!isFull && defersChunks && !reconciler.hasUnsentRows())) {

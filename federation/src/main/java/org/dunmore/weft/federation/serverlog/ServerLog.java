@@ -254,6 +254,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     }
 
     @Override
+    public void recordUplinkBacklog() {
+        replicas.values().forEach(Replica::postponeWrite);
+    }
+
+    @Override
     public boolean hasOutdatedLists() {
         return recovery.hasOldDisk() && mayLackRows();
     }

@@ -22,6 +22,9 @@ public interface ServerLogGate {
      */
     boolean mayLackRows();
 
+    /** Reports that this server's batches wait for its uplink. The log, which has copies of them, then yields that link. */
+    default void recordUplinkBacklog() {}
+
     /** Like {@link #mayLackRows}, but false once the rows have returned, although rooms may follow for hours. */
     default boolean mayLackPasswords() {
         return mayLackRows();

@@ -44,6 +44,7 @@ final class MailboxCodec {
                         .writeVarint(m.result().ordinal())
                         .writeVarint(m.heldPosition());
             case MailboxMessage.SignedReceipt m -> out.writeByte(184).writeSizedBytes(m.bytes());
+            case MailboxMessage.HomeRequest m -> out.writeByte(185).writeBoolean(m.isFirstHome());
         }
     }
 
@@ -66,6 +67,7 @@ final class MailboxCodec {
                         BatchResult.values()[in.readVarint(BatchResult.values().length - 1, "batch result")],
                         in.readVarlong());
             case 184 -> new MailboxMessage.SignedReceipt(readSignedBytes(in));
+            case 185 -> new MailboxMessage.HomeRequest(in.readBoolean());
             default -> throw new IllegalArgumentException("type " + type + " is not a mailbox message");
         };
     }

@@ -64,6 +64,11 @@ public sealed interface MailboxMessage {
 
     record SignedReceipt(byte[] bytes) implements MailboxMessage {}
 
+    /** A camp asks a home for its batches, for the rest of the connection. The second home sends only what the first does not. */
+    record HomeRequest(boolean isFirstHome) implements MailboxMessage {
+        public static final String FEATURE = "homes";
+    }
+
     /** The ordinals are sent. */
     enum BatchResult {
         STORED,

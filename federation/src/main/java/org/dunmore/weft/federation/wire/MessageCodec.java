@@ -365,7 +365,7 @@ public final class MessageCodec {
             case 64, 65, 66, 67, 68, 69 -> new Message.Media(MediaCodec.decode(type, in));
             case 220, 221, 222, 223, 224 -> ArchiveCodec.decode(type, in);
             case 88, 89, 90, 91, 92, 93, 94, 95, 96 -> new Message.ServerLog(LogCodec.decode(type, in));
-            case 176, 177, 178, 179, 180, 181, 182, 183, 184 -> new Message.Mailbox(MailboxCodec.decode(type, in));
+            case 176, 177, 178, 179, 180, 181, 182, 183, 184, 185 -> new Message.Mailbox(MailboxCodec.decode(type, in));
             case ReceiptCodec.DIGEST, ReceiptCodec.INVENTORY, ReceiptCodec.BATCH -> ReceiptCodec.decode(type, in);
             case ReportCodec.SELECTION, ReportCodec.POLL, ReportCodec.OFFER, ReportCodec.REQUEST, ReportCodec.BATCH ->
                 ReportCodec.decode(type, in);

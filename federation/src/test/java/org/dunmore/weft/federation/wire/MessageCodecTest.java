@@ -132,6 +132,7 @@ class MessageCodecTest {
             new Message.Mailbox(new MailboxMessage.QueueStatus(
                     new MailboxMessage.QueueId("a", "b"), 1L << 60, MailboxMessage.BatchResult.RETRY, 5)),
             new Message.Mailbox(new MailboxMessage.SignedReceipt(bytes)),
+            new Message.Mailbox(new MailboxMessage.HomeRequest(true)),
             new Message.ServerLog(new LogMessage.ListLogs()),
             new Message.ServerLog(new LogMessage.LogList(new TreeMap<>(Map.of(1L, -2L)))),
             new Message.ServerLog(

@@ -30,14 +30,23 @@ final class MailboxFixture {
     Set<String> inviteRoomServers = Set.of();
     Set<String> roomServers = Set.of();
     boolean publishesUsers = true;
+
+    /** Whether the only encrypted room of an origin and a destination is their direct chat. */
+    boolean hasOnlyDirectChats;
+
     private int lastNumber;
 
     MailboxFixture(Simulation simulation) {
+        this(simulation, simulation.getServers().size());
+    }
+
+    /** Only the first {@code memberCount} servers join the room of {@link #fixture}. */
+    MailboxFixture(Simulation simulation, int memberCount) {
         this.simulation = simulation;
         simulation.enableServerLogs();
         simulation.setMailboxHandlerFactory(
                 node -> new Handler(node.getReplicatedStore(), node.getRooms().getServerName()));
-        fixture = Fixture.createFixture(simulation, simulation.getServers().size());
+        fixture = Fixture.createFixture(simulation, memberCount);
     }
 
     static String getUserId(String serverName) {
@@ -204,6 +213,9 @@ final class MailboxFixture {
 
         @Override
         public Set<String> listSharedRoomServers(String origin, String destination) {
+            if (hasOnlyDirectChats && !origin.equals(destination)) {
+                return new TreeSet<>(List.of(origin, destination));
+            }
             return simulation.getServers().stream()
                     .map(SimulatedServer::getName)
                     .collect(Collectors.toCollection(TreeSet::new));

@@ -16,6 +16,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.catchup.SourceStatus;
+import org.dunmore.weft.federation.mailbox.MailboxStatus;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.storage.GroupCommitter;
@@ -104,6 +105,21 @@ final class Metrics {
                 "hosted_log_bytes",
                 "Size of the other servers' logs on this disk",
                 log.hostedBytes().values().stream().mapToLong(Long::longValue).sum());
+
+        MailboxStatus mailbox = context.node().getMailbox().getStatus();
+        MailboxStatus.Usage held = mailbox.sumHeldUsage();
+        metrics.addGauge(
+                "mailbox_homes", "Connected homes of this camp", mailbox.homes().size());
+        metrics.addGauge(
+                "mailbox_pending_destinations",
+                "Servers whose receipt this server's batches await",
+                mailbox.pendingDestinations().size());
+        metrics.addGauge("mailbox_held_bytes", "Size of the other servers' batches on this disk", held.byteCount());
+        metrics.addGauge("mailbox_held_queues", "Queues of those batches", held.queueCount());
+        metrics.addGauge(
+                "mailbox_held_destinations",
+                "Servers for which those batches wait",
+                mailbox.held().size());
 
         TransportCounters transport = context.transport();
         metrics.addCounter(

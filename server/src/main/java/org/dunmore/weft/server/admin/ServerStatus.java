@@ -16,6 +16,7 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.catchup.SourceStatus;
+import org.dunmore.weft.federation.mailbox.MailboxStatus;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;
@@ -50,6 +51,7 @@ public record ServerStatus(
         Map<String, String> otherWireFormats,
         RecoveryRow recovery,
         ServerLogReport serverLog,
+        @Nullable MailboxStatus mailbox,
         DiskBudget.@Nullable Report storage,
         List<PeerRow> peers,
         List<RoomRow> rooms,
@@ -115,6 +117,7 @@ public record ServerStatus(
                 new TreeMap<>(context.transport().otherWireFormats),
                 describeRecovery(node.getRecovery().getStatus()),
                 ServerLogReport.collectReport(context),
+                node.getMailbox().getStatus(),
                 context.diskBudget().collectReport(),
                 peers.stream()
                         .map(peer -> describePeer(peer, sample, overviewRows.get(peer.name()), context))

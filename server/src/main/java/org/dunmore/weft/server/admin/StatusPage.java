@@ -10,10 +10,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.catchup.SourceStatus;
+import org.dunmore.weft.federation.mailbox.MailboxStatus;
 import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
 import org.dunmore.weft.server.admin.ServerStatus.RoomRow;
 import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's pages. They have no scripts and reload themselves. */
 final class StatusPage {
@@ -47,7 +49,7 @@ final class StatusPage {
                         """
                 {}<p>Weft {}. Clock: {}. Key generation {}. {} MiB of disk free{}.</p>
                 <h2>Rooms ({}{})</h2>{}
-                <h2>Throttled servers</h2>{}
+                <h2>Throttled servers</h2>{}{}
                 <h2>Other servers ({}, {} connected)</h2>
                 <p>A server connects to a few neighbors only, and reaches the rest through them.
                 <a href="/federation">The whole federation</a> has each server's backlog, disk and damage.</p>{}
@@ -66,11 +68,36 @@ final class StatusPage {
                                 List.of("Room", "Events", "Tips", "Servers", "Lag"),
                                 rooms.map(StatusPage::getRoomCells)),
                         throttles,
+                        renderMailbox(status.mailbox()),
                         status.peers().size(),
                         status.peers().stream().filter(PeerRow::connected).count(),
                         renderTable(
                                 List.of("Server", "Link", "Round trip", "Site", "Release", "Addresses"),
                                 peers.map(peer -> getPeerCells(peer, status.time())))));
+    }
+
+    private static Html renderMailbox(@Nullable MailboxStatus mailbox) {
+        if (mailbox == null) {
+            return Html.EMPTY;
+        }
+        Html homes = mailbox.homes().isEmpty()
+                ? Html.EMPTY
+                : Html.format(" Connected homes: {}.", String.join(", ", mailbox.homes()));
+        Html held = mailbox.held().isEmpty()
+                ? Html.EMPTY
+                : renderTable(
+                        List.of("Held for", "Queues", "KiB"),
+                        mailbox.held().entrySet().stream()
+                                .map(entry -> List.of(
+                                        entry.getKey(),
+                                        entry.getValue().queueCount(),
+                                        entry.getValue().byteCount() >> 10)));
+        return Html.format(
+                "<h2>Room keys and device messages</h2><p>This server's own await {}. It holds those of others for {}.{}</p>{}",
+                Html.formatCount(mailbox.pendingDestinations().size(), "server"),
+                Html.formatCount(mailbox.held().size(), "server"),
+                homes,
+                held);
     }
 
     static Response renderFederation(FederationOverview overview) {
