@@ -67,6 +67,7 @@ final class PopulatedServer {
         addEncryptionKeys();
         addLocalRooms();
         addInvites();
+        addKnockAndReport();
         addLeftRoom();
         addSharedHistory();
         addReads(alice, "/joined_rooms", "/devices", "/publicRooms", "/pushrules/");
@@ -249,6 +250,17 @@ final class PopulatedServer {
                 .equals("leave"));
     }
 
+    private void addKnockAndReport() {
+        Map<String, ?> joinRule = Map.of("type", "m.room.join_rules", "content", Map.of("join_rule", "knock"));
+        String roomId = bob.post("/createRoom", Map.of("initial_state", List.of(joinRule)))
+                .path("room_id")
+                .asString();
+        carol.post("/knock/" + roomId + "?via=south", Map.of());
+        queries.put("knock", () -> carol.get("/sync").at("/rooms/knock"));
+        carol.post("/users/@bob:south/report", Map.of("reason", "spam"));
+        peerQueries.put("reports", () -> federation.createAdminClient("north").get("/reports"));
+    }
+
     private void addLeftRoom() throws Exception {
         String roomId = bob.post("/createRoom", Map.of("preset", "public_chat", "room_alias_name", "maps"))
                 .path("room_id")
@@ -271,6 +283,14 @@ final class PopulatedServer {
         String roomPath = "/rooms/" + sharedRoomId;
         TrainingRun.sendMessages(alice, sharedRoomId, 260);
         sendMessage(alice, sharedRoomId, Map.of("body", "long ".repeat(4000)));
+        Map<String, ?> order = Map.of("body", "order", "org.dunmore.weft.urgent", true);
+        sendMessage(alice, sharedRoomId, order);
+        Map<String, ?> relation =
+                Map.of("rel_type", "m.annotation", "event_id", sendMessage(alice, sharedRoomId, order), "key", "✅");
+        carol.sendRequest("PUT", roomPath + "/send/m.reaction/1", Map.of("m.relates_to", relation));
+        addReads(
+                new JsonClient(carol.baseUrl().replace("_matrix/client/v3", "_weft/client/v1"), carol.token()),
+                "/urgent");
         String rootId = sendMessage(alice, sharedRoomId, Map.of("body", "thread"));
         sendMessage(
                 carol,
