@@ -566,6 +566,7 @@ public final class JoinFetcher {
                 int startLength = getRoomLength();
                 lastSource = peer;
                 measureFetch(link);
+                replicator.openReplica(roomId).activateLink(peer);
                 link.getSubscription().fetchForJoin(userId, status -> {
                     boolean broughtEvents = getRoomLength() > startLength;
                     progressMillis = broughtEvents ? context.scheduler().getNow() : progressMillis;

@@ -31,12 +31,14 @@ final class DialRenewer {
 
     void replaceRequests(List<Request> formerRequests, List<Request> requests) {
         for (Request request : requests) {
-            referenceCounts.merge(request, 1, Integer::sum);
-            submitRequest(request);
+            boolean isStanding = referenceCounts.merge(request, 1, Integer::sum) > 1;
+            // In a split every room searches for all its absent members, and the alarm renews those requests in time.
+            if (!isStanding || request.priority != DialPriority.SEARCH || request.peer.isConnected()) {
+                submitRequest(request);
+            }
         }
         for (Request request : formerRequests) {
-            referenceCounts.merge(request, -1, Integer::sum);
-            referenceCounts.remove(request, 0);
+            referenceCounts.computeIfPresent(request, (_, count) -> count > 1 ? count - 1 : null);
         }
     }
 

@@ -42,6 +42,12 @@ final class DialRequests {
         pendingRequests.clear();
     }
 
+    boolean hasConnectionRequest(Peer peer) {
+        return committedRequests.stream()
+                .anyMatch(request ->
+                        request.kind() == Kind.CONNECTION && request.peer().equals(peer));
+    }
+
     boolean isEmpty() {
         return committedRequests.isEmpty();
     }

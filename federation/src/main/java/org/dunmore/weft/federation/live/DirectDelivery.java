@@ -57,7 +57,7 @@ final class DirectDelivery {
         if (failure != null && now - failure.unansweredSinceMillis >= MAX_DURATION_MILLIS) {
             failure = null;
         }
-        for (RoomLink link : replica.getLinks()) {
+        for (RoomLink link : replica.getActiveLinks()) {
             Peer peer = link.getPeer();
             if (isSilent(peer)
                     && link.getState().isTreeEdge()
@@ -77,7 +77,7 @@ final class DirectDelivery {
             return Scheduler.NEVER;
         }
         Set<String> coveredSites = new HashSet<>(Set.of(current.peer.getSite()));
-        List<LinkState> targets = replica.getLinks().stream()
+        List<LinkState> targets = replica.getActiveLinks().stream()
                 .map(RoomLink::getState)
                 .filter(link -> isEligible(link, now)
                         && (isSilent(current.peer) || presence.getAbsences().containsKey(link.getPeer())))

@@ -2,10 +2,10 @@ package org.dunmore.weft.federation.live;
 
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
@@ -93,10 +93,11 @@ final class HealCheck {
             target = null;
             return Scheduler.NEVER;
         }
-        List<Peer> higherMembers = topology.getRanking().listMembersAboveSelf().stream()
-                .filter(member -> !absences.containsKey(member) && !penalties.isDemoted(member, now))
-                .toList();
-        if (higherMembers.stream().filter(member -> !hasReturned(member)).count() >= CHECKERS_PER_SIDE) {
+        if (streamHigherMembers(now)
+                        .filter(member -> !hasReturned(member))
+                        .limit(CHECKERS_PER_SIDE)
+                        .count()
+                == CHECKERS_PER_SIDE) {
             target = null;
             return Scheduler.NEVER;
         }
@@ -113,11 +114,19 @@ final class HealCheck {
                 startMillis + (1L + (long) rejectedTargets.size() * rejectedTargets.size()) * target.getPeriodMillis();
         if (now >= urgentMillis && isUrgent(target)) {
             dials.requestConnection(target, DialPriority.REQUIRED);
-        } else if (!higherMembers.isEmpty() && hasReturned(higherMembers.getFirst())) {
+        } else if (streamHigherMembers(now)
+                .findFirst()
+                .filter(this::hasReturned)
+                .isPresent()) {
             // A relay may deliver some events and withhold the rest. The side without the root checks that.
             dials.requestConnection(target, DialPriority.FIRST_LAZY);
         }
         return now < urgentMillis ? urgentMillis : Scheduler.NEVER;
+    }
+
+    private Stream<Peer> streamHigherMembers(long now) {
+        return topology.getRanking().listMembersAboveSelf().stream()
+                .filter(member -> !absences.containsKey(member) && !penalties.isDemoted(member, now));
     }
 
     private void recordReturns(Map<Peer, PresenceMap.Absence> currentAbsences, long now) {
@@ -194,7 +203,7 @@ final class HealCheck {
     /** A tree neighbor's own events do not show that it relays those of others. */
     private boolean hasStoredReturnedEvent() {
         Set<String> relayedNames = new HashSet<>(returnedNames);
-        replica.getLinks().stream()
+        replica.getActiveLinks().stream()
                 .filter(link -> link.getState().isEager())
                 .forEach(link -> relayedNames.remove(link.getPeer().getName()));
         return replica.getRoom().getChains().getOrigins().stream()

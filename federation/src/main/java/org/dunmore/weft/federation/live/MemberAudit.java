@@ -13,6 +13,7 @@ import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Dissemination;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -94,7 +95,7 @@ public final class MemberAudit {
         Map<Peer, Integer> roomSizes = new LinkedHashMap<>();
         for (RoomReplica replica : replicator.getReplicas()) {
             List<Peer> members = replica.getMembers();
-            if (replica.isJoined() && (!smallRoomsOnly || members.size() < RoomTopology.LARGE_ROOM_SIZE)) {
+            if (replica.isJoined() && (!smallRoomsOnly || members.size() < Dissemination.LARGE_ROOM_SIZE)) {
                 members.forEach(member -> roomSizes.merge(member, members.size(), Math::min));
             }
         }

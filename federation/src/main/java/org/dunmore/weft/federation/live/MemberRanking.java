@@ -31,6 +31,9 @@ public final class MemberRanking {
     private final Set<Peer> campMembers;
     private final int ownIndex;
 
+    /** Only labels count, because the members must agree on the result and each has measured different distances. */
+    private final List<Peer> higherSiteMembers;
+
     private final boolean hasUnlabeledHub;
 
     /** The order depends on {@code sites} only through what {@link PublishedSites#getClassVersion} covers. */
@@ -57,6 +60,9 @@ public final class MemberRanking {
                 })
                 .collect(Collectors.toUnmodifiableSet());
         ownIndex = -1 - Collections.binarySearch(rankedMembers, self, order);
+        higherSiteMembers = listMembersAboveSelf().stream()
+                .filter(member -> member.getSiteLabel().equals(self.getSiteLabel()))
+                .toList();
     }
 
     /** Within a tier, the server with the lower key ranks higher. */
@@ -90,10 +96,9 @@ public final class MemberRanking {
         return rankedMembers.subList(0, ownIndex);
     }
 
-    /** Returns the index of this server's parent in a complete tree of itself and the members that match {@code filter}. */
+    /** Returns the index of this server's parent in a complete tree of itself and the members of its site that match {@code filter}. */
     int findIdealParentIndex(Predicate<Peer> filter) {
-        List<Peer> higherMembers =
-                listMembersAboveSelf().stream().filter(filter).toList();
+        List<Peer> higherMembers = higherSiteMembers.stream().filter(filter).toList();
         return higherMembers.isEmpty() ? 0 : getIndex(higherMembers.get((higherMembers.size() - 1) / FAN_OUT));
     }
 

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.live;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.live.ParentExchange.Failure;
 import org.dunmore.weft.federation.peer.Connection;
@@ -106,8 +107,17 @@ final class ParentSelector {
         return parent != null;
     }
 
+    boolean hasRespondingParent() {
+        return parent != null && !ParentSearch.isLate(parent) && !isUnconfirmed(parent);
+    }
+
     void clearParent() {
         parent = null;
+    }
+
+    /** Returns the parent and the lazy neighbors. */
+    Stream<Peer> streamLinkedPeers() {
+        return Stream.concat(Stream.ofNullable(parent), selector.getNeighbors().stream());
     }
 
     LinkMode getLinkMode(Peer peer) {
@@ -250,7 +260,7 @@ final class ParentSelector {
 
     private boolean isIdle(Peer current, long now) {
         return !requireNonNull(current.getConnection()).isChunking()
-                && !(topology.crossesCampUplink(current) && peers.yieldsToHeal())
+                && !(current.isShared() && peers.yieldsToHeal())
                 && !replica.isReceiving()
                 && !replica.isGapReported()
                 && now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS;

@@ -57,7 +57,7 @@ final class PresenceMap {
     /** Passes on changed reports, and returns when to call again. */
     long updateReports(long now) {
         Map<RoomLink, Set<Integer>> currentReports = new LinkedHashMap<>();
-        for (RoomLink link : replica.getLinks()) {
+        for (RoomLink link : replica.getActiveLinks()) {
             if (link.getState().isEager() && replica.isMember(link.getPeer().getName())) {
                 currentReports.put(
                         link,

@@ -7,13 +7,11 @@ import java.util.stream.Stream;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.SiteMap;
+import org.dunmore.weft.federation.reconcile.Dissemination;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 
 /** A room's members by rank and by site, and this server's position among them. It is recomputed after a change. */
 final class RoomTopology {
-    /** A room with this many other servers is large. Only the top members of its sites link to other sites. */
-    static final int LARGE_ROOM_SIZE = 16;
-
     /** The number of top members of each site that link to other sites. */
     static final int GATEWAY_COUNT = 3;
 
@@ -47,19 +45,25 @@ final class RoomTopology {
         stale = true;
     }
 
+    /** Returns whether the next update must recompute the topology, even without a further change. */
+    boolean isStale() {
+        return stale;
+    }
+
     void updateTopology(PresenceMap presence, long now) {
         boolean isRankingOutdated = isRankingOutdated();
         directoryVersion = directory.getVersion();
+        boolean dependsOnTime = dependsOnTime(presence, now);
         if (isRankingOutdated) {
             members = replica.getMembers();
             siteClassVersion = directory.getSites().getClassVersion();
             ranking = new MemberRanking(replica.getRoom().getId(), self, members, directory.getSites());
             idealParentIndex = -1;
-        } else if (!stale && !dependsOnTime(presence, now)) {
+        } else if (!stale && !dependsOnTime) {
             return;
         }
-        stale = dependsOnTime(presence, now);
-        int index = ranking.findIdealParentIndex(peer -> isAtOwnSite(peer) && !presence.isCutOff(peer, now));
+        stale = dependsOnTime;
+        int index = ranking.findIdealParentIndex(peer -> !presence.isCutOff(peer, now));
         if (index != idealParentIndex) {
             idealParentIndex = index;
             candidates = ranking.listParentCandidates(index);
@@ -139,15 +143,10 @@ final class RoomTopology {
     }
 
     boolean isLargeRoom() {
-        return members.size() >= LARGE_ROOM_SIZE;
+        return members.size() >= Dissemination.LARGE_ROOM_SIZE;
     }
 
     boolean mayLinkToOtherSites() {
         return siteRank < GATEWAY_COUNT || !isLargeRoom();
-    }
-
-    /** Only labels count, because the members must agree on the result and each has measured different distances. */
-    private boolean isAtOwnSite(Peer peer) {
-        return peer.getSiteLabel().equals(self.getSiteLabel());
     }
 }

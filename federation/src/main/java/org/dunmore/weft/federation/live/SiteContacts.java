@@ -31,9 +31,11 @@ final class SiteContacts {
         this.dials = dials;
     }
 
-    boolean isLinked(Peer peer, long now) {
-        Contact contact = contacts.get(peer);
-        return contact != null && now < contact.leaseEndMillis;
+    List<Peer> listLinkedPeers(long now) {
+        return contacts.entrySet().stream()
+                .filter(entry -> now < entry.getValue().leaseEndMillis)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /**

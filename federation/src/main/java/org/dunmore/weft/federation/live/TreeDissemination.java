@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -79,7 +80,7 @@ public final class TreeDissemination implements Dissemination {
             dials.commitRequests();
             stable = true;
             selector.clearParent();
-            replica.getLinks().forEach(link -> link.getState().setOwnMode(LinkMode.NONE));
+            replica.getActiveLinks().forEach(link -> link.getState().setOwnMode(LinkMode.NONE));
             return directDelivery.updateTargets(now);
         }
         reportIndirectEvents(now);
@@ -110,9 +111,9 @@ public final class TreeDissemination implements Dissemination {
                 && selector.isSettled()
                 && presence.getAbsences().isEmpty()
                 && healCheck.getTarget() == null
-                && replica.getMembers().stream()
-                        .noneMatch(member -> member.isUnreachable() || penalties.isDemoted(member, now))
-                && replica.getLinks().stream()
+                && !topology.isStale()
+                && replica.getMembers().stream().noneMatch(Peer::isUnreachable)
+                && replica.getActiveLinks().stream()
                         .allMatch(link ->
                                 link.getState().isEager() == link.getState().isTreeEdge());
         return Math.min(nextMillis, directDelivery.updateTargets(now));
@@ -126,6 +127,17 @@ public final class TreeDissemination implements Dissemination {
     @Override
     public boolean isStable() {
         return stable;
+    }
+
+    @Override
+    public boolean isAttached() {
+        return replica.isJoined()
+                && (selector.hasRespondingParent() || topology.getCandidates().isEmpty());
+    }
+
+    @Override
+    public boolean awaitsConnection(Peer peer) {
+        return dials.hasConnectionRequest(peer);
     }
 
     @Override
@@ -160,7 +172,7 @@ public final class TreeDissemination implements Dissemination {
         long now = scheduler.getNow();
         Comparator<Peer> preference = Comparator.comparing((Peer peer) -> penalties.isDemoted(peer, now))
                 .thenComparingInt(ranking::getIndex);
-        return replica.getLinks().stream()
+        return replica.getActiveLinks().stream()
                         .noneMatch(other -> other.getState().isEager()
                                 && other.getPeer().getSite().equals(child.getSite())
                                 && preference.compare(other.getPeer(), child) < 0
@@ -273,14 +285,17 @@ public final class TreeDissemination implements Dissemination {
     }
 
     private void setLinkModes(long now) {
-        Peer bridge = bridgeFinder.getBridge();
-        for (RoomLink link : replica.getLinks()) {
-            Peer peer = link.getPeer();
-            LinkMode mode = selector.getLinkMode(peer);
-            boolean lazy = mode == LinkMode.NONE
-                    && (peer.equals(bridge) || peer.equals(healCheck.getTarget()) || contacts.isLinked(peer, now));
-            link.getState().setOwnMode(lazy ? LinkMode.LAZY : mode);
+        List<Peer> linkedPeers = new ArrayList<>(contacts.listLinkedPeers(now));
+        Stream.of(bridgeFinder.getBridge(), healCheck.getTarget())
+                .filter(Objects::nonNull)
+                .forEach(linkedPeers::add);
+        selector.streamLinkedPeers().forEach(linkedPeers::add);
+        linkedPeers.forEach(replica::activateLink);
+        for (RoomLink link : replica.getActiveLinks()) {
+            LinkMode mode = selector.getLinkMode(link.getPeer());
+            link.getState()
+                    .setOwnMode(mode == LinkMode.NONE && linkedPeers.contains(link.getPeer()) ? LinkMode.LAZY : mode);
         }
-        replica.getLinks().forEach(link -> link.getState().setChildAccepted(acceptsChild(link.getState())));
+        replica.getActiveLinks().forEach(link -> link.getState().setChildAccepted(acceptsChild(link.getState())));
     }
 }

@@ -463,7 +463,7 @@ public final class Peer {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Peer peer && name.equals(peer.name);
+        return other instanceof Peer peer && nameHash == peer.nameHash && name.equals(peer.name);
     }
 
     @Override

@@ -5,11 +5,20 @@ import org.dunmore.weft.federation.peer.Peer;
 
 /** The policy of one room for which peers to link with and how events travel among them. */
 public interface Dissemination {
+    /** A room with this many other servers is large. Most of its links are passive, and only the top members of its sites link to other sites. */
+    int LARGE_ROOM_SIZE = 16;
+
     /** Sets link modes and demands connections. Returns when to call again if nothing changes. */
     long updateLinks(long now);
 
     /** Returns whether the last update left nothing that the passage of time alone could change. */
     boolean isStable();
+
+    /** Returns whether this server has a parent that responds, or is the room's root. */
+    boolean isAttached();
+
+    /** Returns whether the last update has requested a connection to {@code peer}. */
+    boolean awaitsConnection(Peer peer);
 
     /** Records that a direct pack had events which the tree had not delivered. */
     void recordDirectEvents();

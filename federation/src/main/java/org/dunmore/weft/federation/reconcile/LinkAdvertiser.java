@@ -199,9 +199,11 @@ final class LinkAdvertiser {
         return link.getMode() == LinkMode.LAZY || (link.isEager() && !link.isSending());
     }
 
-    /** Far members that merely happen to be connected are numerous, so in an active room they take turns. */
+    /** Members that merely happen to be connected are numerous, so in an active room far ones take turns, and in a large one all. */
     private boolean isLastResort() {
-        return link.getMode() == LinkMode.NONE && peer.isOverWan() && local.isJoined();
+        return link.getMode() == LinkMode.NONE
+                && local.isJoined()
+                && (peer.isOverWan() || local.rights().getJoinedServers().size() > Dissemination.LARGE_ROOM_SIZE);
     }
 
     /** Returns whether neither the tree nor a stream delivers to this lazy neighbor, so that events wait for an announcement. */

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class RoomReplica {
     private static final long EMPTY_ROOM_POLL_MILLIS = 30_000;
 
+    /** The least time between two visits of a large room's passive links, which announce at most every 20 s. */
+    private static final long PASSIVE_SWEEP_MILLIS = 5000;
+
     /** The decisions about a replica that its owner makes. */
     interface Owner {
         Dissemination createDissemination(RoomReplica replica);
@@ -71,6 +74,7 @@ public final class RoomReplica {
     private final DirectSenders directSenders;
     private final Map<Peer, DirectReceiver> directReceivers = new LinkedHashMap<>();
     private List<Peer> members = List.of();
+    private long nextSweepMillis = Scheduler.DISTANT_PAST;
 
     RoomReplica(
             Owner owner, NodeContext context, PeerManager peers, SharedResources shared, Room room, int durableLength) {
@@ -136,6 +140,19 @@ public final class RoomReplica {
 
     public Collection<RoomLink> getLinks() {
         return links.values();
+    }
+
+    /** Returns the links that may have work. They include all lazy and eager ones. */
+    public Collection<RoomLink> getActiveLinks() {
+        return activeLinks;
+    }
+
+    /** Adds the link with {@code peer}, if there is one, to the active links. Call it before a change of its mode. */
+    public void activateLink(Peer peer) {
+        RoomLink link = links.get(peer);
+        if (link != null) {
+            activeLinks.add(link);
+        }
     }
 
     public RoomLink getLink(Peer peer) {
@@ -244,7 +261,9 @@ public final class RoomReplica {
         outboundStreams.wakeStreams();
     }
 
+    /** Recomputes the tree at once. */
     public void wakeNow() {
+        timer.treeSchedule.endPause();
         timer.wakeNow();
     }
 
@@ -258,6 +277,9 @@ public final class RoomReplica {
 
     void handlePeerChanged(Peer peer) {
         RoomLink link = links.get(peer);
+        if (link != null && link.getState().isEager()) {
+            timer.treeSchedule.endPause();
+        }
         if (link != null && !Objects.equals(link.getState().getConnection(), peer.getConnection())) {
             link.resetConnection();
             Optional.ofNullable(directReceivers.remove(peer)).ifPresent(DirectReceiver::discardPacks);
@@ -265,7 +287,10 @@ public final class RoomReplica {
         if (link != null || rights.isJoined(peer.getName())) {
             linkIfConnected(peer);
             dissemination.handleMemberChanged();
-            if (peer.isUnreachable()) {
+            activateLink(peer);
+            if ((link == null || link.isPassive()) && !dissemination.awaitsConnection(peer)) {
+                timer.wakeForMinorChange(peer.isUnreachable());
+            } else if (peer.isUnreachable()) {
                 timer.wakeSoon();
             } else {
                 timer.wakeNow();
@@ -354,6 +379,8 @@ public final class RoomReplica {
         if (rights.refreshState()) {
             members = listOtherPeers(rights.getJoinedServers());
             members.forEach(this::linkIfConnected);
+            // A link with a server that has left is no longer passive.
+            links.values().stream().filter(link -> !link.isPassive()).forEach(activeLinks::add);
             timer.wakeSoon();
         }
         if (wasJoined != isJoined() && !firstRefresh) {
@@ -380,6 +407,7 @@ public final class RoomReplica {
         TreeSchedule schedule = timer.treeSchedule;
         if (schedule.isDue(room.getLength(), now)) {
             schedule.recordUpdate(dissemination.updateLinks(now), dissemination.isStable(), room.getLength(), now);
+            schedule.startPause(dissemination.isAttached() ? members.size() : 0, now);
         }
         timer.recordFullUpdate(now);
         return room.getLength() == 0 ? now + EMPTY_ROOM_POLL_MILLIS : schedule.getDueMillis();
@@ -401,7 +429,14 @@ public final class RoomReplica {
         }
         boolean fullUpdate = now >= timer.getFullUpdateMillis();
         long nextMillis = fullUpdate ? updateDissemination(now) : timer.getFullUpdateMillis();
-        List<RoomLink> currentLinks = new ArrayList<>(fullUpdate ? links.values() : activeLinks);
+        boolean sweeps = fullUpdate && (now >= nextSweepMillis || !isJoined());
+        if (sweeps) {
+            nextSweepMillis = now + (members.size() < Dissemination.LARGE_ROOM_SIZE ? 0 : PASSIVE_SWEEP_MILLIS);
+        } else if (fullUpdate) {
+            nextMillis = Math.min(
+                    nextMillis, Math.max(Scheduler.roundUpToTick(nextSweepMillis), timer.getFullUpdateMillis()));
+        }
+        List<RoomLink> currentLinks = new ArrayList<>(sweeps ? links.values() : activeLinks);
         boolean gapReported = isGapReported();
         if (shared.isStorageAvailable()
                 && fetcher.updateFetches(currentLinks, getLastStallMillis(), gapReported, now)) {

@@ -10,13 +10,43 @@ final class TreeSchedule {
     /** Fewer events can neither form a large gap nor fill a link. */
     private static final int MIN_STABLE_GROWTH_COUNT = 16;
 
+    /** An update takes about 2 µs for each member, so a series of changes takes about a thousandth of a core. */
+    private static final long PAUSE_MILLIS_PER_MEMBER = 2;
+
+    private static final long MAX_PAUSE_MILLIS = 500;
+
+    /** A change of a member with which this server has no lazy or eager link waits this many pauses. */
+    private static final int MINOR_CHANGE_PAUSE_COUNT = 4;
+
     private long dueMillis = Scheduler.DISTANT_PAST;
     private long lastChangeMillis;
+    private long pauseStartMillis;
+    private long pauseMillis;
     private int dueLength;
 
     void recordChange(long now) {
+        recordChange(1, now);
+    }
+
+    void recordMinorChange(long now) {
+        recordChange(MINOR_CHANGE_PAUSE_COUNT, now);
+    }
+
+    private void recordChange(int pauseCount, long now) {
         lastChangeMillis = now;
-        dueMillis = now;
+        dueMillis = Math.min(dueMillis, Math.max(now, pauseStartMillis + pauseCount * pauseMillis));
+    }
+
+    /** Makes the next changes share one update, after a time that grows with {@code memberCount}. */
+    void startPause(int memberCount, long now) {
+        pauseStartMillis = now;
+        pauseMillis = memberCount < Dissemination.LARGE_ROOM_SIZE
+                ? 0
+                : Math.min(PAUSE_MILLIS_PER_MEMBER * memberCount, MAX_PAUSE_MILLIS);
+    }
+
+    void endPause() {
+        pauseMillis = 0;
     }
 
     boolean isDue(int roomLength, long now) {

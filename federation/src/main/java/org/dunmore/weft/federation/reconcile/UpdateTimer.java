@@ -40,15 +40,25 @@ final class UpdateTimer {
     }
 
     void wakeNow() {
-        fullUpdateMillis = 0;
-        treeSchedule.recordChange(scheduler.getNow());
+        recordChange();
         scheduleUpdate(scheduler.getNow());
     }
 
     void wakeSoon() {
-        fullUpdateMillis = 0;
-        treeSchedule.recordChange(scheduler.getNow());
+        recordChange();
         scheduleUpdate(scheduler.getNow() + COALESCE_MILLIS);
+    }
+
+    /** Wakes the room when its tree is next recomputed, after a change that concerns only a passive link. */
+    void wakeForMinorChange(boolean coalesces) {
+        treeSchedule.recordMinorChange(scheduler.getNow());
+        fullUpdateMillis = Math.min(fullUpdateMillis, treeSchedule.getDueMillis());
+        scheduleUpdate(Math.max(fullUpdateMillis, scheduler.getNow() + (coalesces ? COALESCE_MILLIS : 0)));
+    }
+
+    private void recordChange() {
+        treeSchedule.recordChange(scheduler.getNow());
+        fullUpdateMillis = Math.min(fullUpdateMillis, treeSchedule.getDueMillis());
     }
 
     void wakeLater() {

@@ -33,6 +33,21 @@ class TreeScheduleTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"15, 10", "150, 300", "1000, 500"})
+    void changesShareAnUpdateAfterAPauseThatGrowsWithTheRoom(int memberCount, long expectedMillis) {
+        schedule.recordUpdate(Scheduler.NEVER, true, 100, 0);
+        schedule.startPause(memberCount, 0);
+
+        schedule.recordChange(10);
+        schedule.recordChange(20);
+        assertThat(schedule.getDueMillis()).isEqualTo(expectedMillis);
+
+        schedule.endPause();
+        schedule.recordChange(30);
+        assertThat(schedule.isDue(100, 30)).isTrue();
+    }
+
     @Test
     void stableTreeIsDueAtItsDeadlineOrAfterAChange() {
         schedule.recordUpdate(700, true, 100, 0);
