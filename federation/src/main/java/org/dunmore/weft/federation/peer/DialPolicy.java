@@ -219,10 +219,12 @@ final class DialPolicy {
 
     /** Few servers of a large site share a room with a small one, so the smaller site's size divides the rate. */
     private Cost createLinkCost(Share share, int bytes, Peer peer) {
-        long siteSize = peers.stream()
-                .filter(peer::sharesSiteWith)
-                .limit(sites.getOwnSiteSize())
-                .count();
+        long siteSize = peer.getSiteLabel().isEmpty()
+                ? peers.stream()
+                        .filter(peer::sharesSiteWith)
+                        .limit(sites.getOwnSiteSize())
+                        .count()
+                : Math.min(sites.getSiteSize(peer), sites.getOwnSiteSize());
         return new Cost(share, bytes, (int) siteSize * bytes, true);
     }
 

@@ -19,6 +19,9 @@ public final class SiteMap {
 
     private static final long SITE_DISCOVERY_MILLIS = 20_000;
 
+    /** An update visits every peer. After one without a change, one is skipped for each this many peers. */
+    private static final int PEERS_PER_SKIPPED_UPDATE = 256;
+
     public static final int MAX_CAMP_SIZE = 3;
     public static final int MIN_LARGE_SITE_SIZE = 8;
 
@@ -35,6 +38,8 @@ public final class SiteMap {
     private final Map<String, Integer> remoteSiteSizes = new HashMap<>();
     private String ownSiteName;
     private int ownSiteSize = 1;
+    private int countedPeerCount;
+    private int remainingSkipCount;
 
     SiteMap(String serverName) {
         this.serverName = serverName;
@@ -121,7 +126,11 @@ public final class SiteMap {
      * changed the name. A name is passed over if {@code findPeer} does not know it or shows it to be at another site.
      */
     boolean updateOwnSite(Collection<Peer> peers, Function<String, @Nullable Peer> findPeer) {
+        if (peers.size() == countedPeerCount && --remainingSkipCount >= 0) {
+            return false;
+        }
         String formerName = ownSiteName;
+        int formerSize = ownSiteSize;
         ownSiteName = serverName;
         ownSiteSize = 1;
         remoteSiteSizes.clear();
@@ -142,6 +151,9 @@ public final class SiteMap {
             // A peer can change its site without end.
             capacities.keySet().retainAll(peers.stream().map(Peer::getSite).toList());
         }
+        countedPeerCount = peers.size();
+        boolean isSettled = ownSiteName.equals(formerName) && ownSiteSize == formerSize;
+        remainingSkipCount = isSettled ? peers.size() / PEERS_PER_SKIPPED_UPDATE : 0;
         return !ownSiteName.equals(formerName);
     }
 }
