@@ -35,9 +35,13 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Fetches a room's history from one candidate server after another, so that a local user can join. */
 public final class JoinFetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(JoinFetcher.class);
+
     private static final int MAX_CANDIDATES = 24;
 
     /** The further candidates that former members name, directly or in their copies of the room. */
@@ -47,6 +51,11 @@ public final class JoinFetcher {
 
     /** How long a join waits for the room's links to bring an invite that its server has delivered directly. */
     private static final long INVITE_TIMEOUT_MILLIS = 15_000;
+
+    /** A longer join is logged, with the ends of its first attempts. */
+    private static final long SLOW_JOIN_MILLIS = 10_000;
+
+    private static final int MAX_LOGGED_STEPS = 12;
 
     private static final long POLL_MILLIS = 50;
     private static final long CHECK_INTERVAL_MILLIS = 1000;
@@ -303,6 +312,7 @@ public final class JoinFetcher {
         private boolean lacksSpace;
 
         private int attemptNumber;
+        private final List<String> loggedSteps = new ArrayList<>();
 
         Join(RoomId roomId, String userId, List<String> invitingServers, List<String> otherServers) {
             this.roomId = roomId;
@@ -366,6 +376,7 @@ public final class JoinFetcher {
                         .skip(1)
                         .filter(this::isSameRequest)
                         .toList();
+                recordStep(known ? "started" : "started without a descriptor");
                 collectCandidates();
                 tryNextCandidate();
             }
@@ -790,6 +801,10 @@ public final class JoinFetcher {
         private void handleStatus(Peer source, @Nullable Status status) {
             attemptNumber++;
             anyUnreachable |= status == null;
+            if (namesPeer(source) || status != Status.UNKNOWN_ROOM) {
+                recordStep(source.getName() + " "
+                        + (status != null ? status : source.isConnected() ? "stalled" : "not connected"));
+            }
             if (status != null) {
                 answeredPeers.add(source);
             }
@@ -816,7 +831,22 @@ public final class JoinFetcher {
             }
         }
 
+        private void recordStep(String description) {
+            if (loggedSteps.size() < MAX_LOGGED_STEPS) {
+                loggedSteps.add(description + " at " + (context.scheduler().getNow() - requestMillis) + " ms");
+            }
+        }
+
         private void finishJoin(@Nullable RemoteFailureException failure) {
+            long elapsedMillis = context.scheduler().getNow() - requestMillis;
+            if (elapsedMillis >= SLOW_JOIN_MILLIS) {
+                LOG.info(
+                        "The history of {} {} after {} ms: {}",
+                        roomId,
+                        failure == null ? "arrived" : "failed",
+                        elapsedMillis,
+                        loggedSteps);
+            }
             isFinished = true;
             if (failure == null) {
                 future.complete(null);
