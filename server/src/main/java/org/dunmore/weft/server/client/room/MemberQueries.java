@@ -176,29 +176,33 @@ final class MemberQueries {
 
         CompletableFuture<Answer> askNextServer() {
             String serverName = askedCount++ < MAX_ASKED_SERVERS ? queue.poll() : null;
-            return serverName == null
-                    ? fallback
-                    : queries.limitWaitInSplit(serverName, sendQuery(serverName))
-                            .handle((fields, failure) -> {
-                                if (failure != null) {
-                                    recordFailure(failure);
-                                    return askNextServer();
-                                }
-                                String error = fields.object().path(ERROR).stringValue(null);
-                                if (error != null) {
-                                    throw MatrixException.createForbiddenError(
-                                            error.substring(0, Math.min(error.length(), MAX_ERROR_LENGTH)));
-                                }
-                                Answer answer = new Answer(serverName, fields);
-                                fallback = CompletableFuture.completedFuture(answer);
-                                if (answer.isReferral()) {
-                                    addServers(fields.getStrings(REFERRALS).stream()
-                                            .limit(MAX_REFERRALS)
-                                            .toList());
-                                }
-                                return answer.isReferral() ? askNextServer() : fallback;
-                            })
-                            .thenCompose(Function.identity());
+            if (serverName == null) {
+                return fallback;
+            }
+            CompletableFuture<JsonFields> query = queries.limitWaitInSplit(serverName, sendQuery(serverName));
+            return query.handle((_, failure) -> failure).thenCompose(failure -> {
+                if (failure == null) {
+                    return handleAnswer(new Answer(serverName, query.resultNow()));
+                }
+                recordFailure(failure);
+                return askNextServer();
+            });
+        }
+
+        private CompletableFuture<Answer> handleAnswer(Answer answer) {
+            String error = answer.fields.object().path(ERROR).stringValue(null);
+            if (error != null) {
+                throw MatrixException.createForbiddenError(
+                        error.length() <= MAX_ERROR_LENGTH ? error : answer.serverName + " has refused the user");
+            }
+            fallback = CompletableFuture.completedFuture(answer);
+            if (!answer.isReferral()) {
+                return fallback;
+            }
+            addServers(answer.fields.getStrings(REFERRALS).stream()
+                    .limit(MAX_REFERRALS)
+                    .toList());
+            return askNextServer();
         }
 
         private CompletableFuture<JsonFields> sendQuery(String serverName) {

@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +30,8 @@ final class KnownHolders {
 
     private static final long QUERY_INTERVAL_MILLIS = 500;
 
-    /** {@code isComplete} is false if the query of the reachable servers is still running. */
-    record Result(SortedSet<String> pendingServers, boolean isComplete) {}
+    /** {@code pendingServers} is sorted. {@code isComplete} is false if the query of the reachable servers is still running. */
+    record Result(Set<String> pendingServers, boolean isComplete) {}
 
     private static final class Entry {
         final Set<String> holders = new HashSet<>();
@@ -85,8 +84,8 @@ final class KnownHolders {
         return result;
     }
 
-    private static SortedSet<String> listPendingServers(Room room, Entry entry) {
-        SortedSet<String> names = new TreeSet<>(room.getServers().getJoinedServers());
+    private static Set<String> listPendingServers(Room room, Entry entry) {
+        Set<String> names = new TreeSet<>(room.getServers().getJoinedServers());
         names.removeAll(entry.holders);
         return names;
     }

@@ -2,10 +2,10 @@ package org.dunmore.weft.server.client.urgent;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -120,8 +120,8 @@ public final class UrgentEndpoints {
         RoomView view = views.apply(room);
         StoredEvent event = RoomAccess.getVisibleEvent(view, userId, request.getPathParameter("eventId"));
         byte[] eventHash = RelationIndex.hashParent(event.getId());
-        SortedSet<String> acknowledged = new TreeSet<>();
-        SortedSet<String> pending = new TreeSet<>();
+        Set<String> acknowledged = new TreeSet<>();
+        Set<String> pending = new TreeSet<>();
         return holders.findPendingServers(view, event, userId)
                 .thenCompose(result -> indexRelations(view)
                         .thenCompose(_ -> SlicedLoop.runActions(
@@ -165,9 +165,11 @@ public final class UrgentEndpoints {
     private CompletableFuture<Void> indexRelations(RoomView view) {
         RelationIndex relations = view.getOrder().getRelations();
         int endPosition = view.getRoom().getLength();
-        Stream<Boolean> slices = Stream.generate(() -> view.getRoom().isDeleted() || relations.indexSlice(endPosition))
-                .takeWhile(isDone -> !isDone);
-        return SlicedLoop.runActions(context, slices::iterator, _ -> {});
+        Iterator<Boolean> slices = Stream.generate(
+                        () -> view.getRoom().isDeleted() || relations.indexSlice(endPosition))
+                .takeWhile(isDone -> !isDone)
+                .iterator();
+        return SlicedLoop.runActions(context, () -> slices, _ -> {});
     }
 
     private static boolean hasAcknowledged(RoomView view, byte[] eventHash, String userId) {
