@@ -105,3 +105,13 @@ test("a logout without a connection reaches the server later, and messages then 
   await selectRoom(page, getUserName(users[0]));
   await waitForEvent(page, "secret late");
 });
+
+test("a chat with a user who does not exist does not say that they must open Weft", async () => {
+  const [user, remote] = await pages.registerUsers(0, 1);
+  const page = await logInOnLan(user);
+  await startChat(page, remote.id.replace("@", "@no"), true);
+  await page.getByText("no such account").waitFor();
+  await sendText(page, "secret");
+  await findMessage(page, "secret").getByText("Not confirmed").waitFor();
+  assert.doesNotMatch(await findMessage(page, "secret").innerText(), /must open Weft/);
+});

@@ -81,3 +81,16 @@ test("the row of an edit has its whole text", async () => {
   assert.ok(!isTruncated);
   assert.match(await text.innerText(), /The bridge is mined/);
 });
+
+test("a search result shows an edit that the sync has skipped", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Ward", reader);
+  const original = await writer.sendText(roomId, "code 1111");
+  const page = await pages.logInUser(reader);
+  await searchText(page, "code");
+  page.link.setUp(false);
+  await writer.sendEdit(roomId, original, "code 2222");
+  await Promise.all(Array.from({ length: 11 }, (_, index) => writer.sendNumbered(roomId, `order ${index}`, 100)));
+  page.link.setUp(true);
+  await page.locator("#search").getByText("2222").waitFor();
+});

@@ -149,3 +149,14 @@ test("a temporary password is replaced at the first login", async () => {
   const user = await pages.cluster.logInUser(0, "imported");
   assert.deepEqual(Object.keys(await user.callApi("GET", "/account/whoami")), ["user_id", "device_id"]);
 });
+
+test("a wrong current password changes nothing if the new one is the real one, and the page says so", async () => {
+  const [user] = await pages.registerUsers(0);
+  const page = await pages.logInUser(user);
+  await page.getByText("Account", { exact: true }).click();
+  await page.getByLabel("Display name").waitFor();
+  await page.getByLabel("Current password").fill("mistyped");
+  await page.getByLabel("New password").fill(PASSWORD);
+  await clickButton(page, "Change password");
+  await page.getByText("The current password was refused, but the new one already is your password").waitFor();
+});

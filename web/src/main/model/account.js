@@ -107,7 +107,11 @@ export function setDisplayName(name) {
   return callApi("PUT", encodePath`/profile/${ownUserId}/displayname`, { displayname: name });
 }
 
+/** Whether a change of the password has had no response since the last one that did. */
+let hasUnconfirmedChange = false;
+
 /**
+ * Returns false if `currentPassword` was refused, and `newPassword` was valid without a known earlier attempt.
  * @param {string} currentPassword
  * @param {string} newPassword
  */
@@ -115,13 +119,18 @@ export async function changePassword(currentPassword, newPassword) {
   /** @param {string} password */
   const sendRequest = (password) =>
     callApi("POST", "/account/password", { new_password: newPassword, auth: createCredentials(ownUserId, password) });
+  let isChanged = true;
   try {
     await sendRequest(currentPassword).catch((error) => {
       if (requireApiError(error).status !== 401) throw error;
       // An earlier request whose response was lost may have set the new password. The browser also repeats requests.
+      isChanged = hasUnconfirmedChange;
       return sendRequest(newPassword);
     });
   } catch (error) {
+    hasUnconfirmedChange ||= requireApiError(error).status === 0;
     throw explainPasswordError(error, 401, "wrongPassword");
   }
+  hasUnconfirmedChange = false;
+  return isChanged;
 }

@@ -29,6 +29,8 @@ export class Search {
   #reloadTask = new Task();
   /** @type {MatrixEvent[]} what the sync has delivered during the running reload, whose response may lack it */
   #concurrentEvents = [];
+  /** @type {Set<string>} the rooms that have become stale during the running reload */
+  #staleRoomIds = new Set();
 
   /** @param {string} term */
   constructor(term) {
@@ -87,14 +89,22 @@ export class Search {
     }
   }
 
+  /** @param {string} roomId of a room whose edits, redactions or seals the sync may have skipped */
+  markRoomStale(roomId) {
+    this.#staleRoomIds.add(roomId);
+    for (const result of this.results) result.isStale ||= result.roomId === roomId;
+  }
+
   /** Loads the match of a stale result again. */
   startRequest() {
     const result = this.results.find(({ isStale }) => isStale);
     if (!result) return;
     this.#reloadTask.startIfDue(async () => {
       this.#concurrentEvents = [];
+      this.#staleRoomIds.clear();
       const event = await fetchOptional(encodePath`/rooms/${result.roomId}/event/${result.eventId}`);
-      if (event) Object.assign(result, { events: [event], hasContext: false, isStale: false });
+      if (event)
+        Object.assign(result, { events: [event], hasContext: false, isStale: this.#staleRoomIds.has(result.roomId) });
       else this.results = this.results.filter((other) => other !== result);
       this.applyTimeline(result.roomId, this.#concurrentEvents.splice(0));
     });

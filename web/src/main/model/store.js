@@ -302,7 +302,9 @@ class Store {
       room.memberBeforeInvite = knownRoom.getOwnMemberEvent();
       room.isJoinCanceled = knownRoom.isJoinCanceled;
     }
+    const { historyRevision } = room;
     room.applySync(section, update);
+    if (room.historyRevision !== historyRevision) this.search?.markRoomStale(roomId);
     this.urgent.applySync(roomId, update);
     for (const { redacts } of update.timeline?.events ?? []) this.fileRequests.removeRequest(redacts);
     this.outbox.removeRedactedMessages(update.timeline?.events ?? []);

@@ -27,6 +27,8 @@ export const ENGLISH = {
   passwordChangeDeletesData:
     "A change logs out your other devices, and deletes their drafts, unsent messages and encryption keys.",
   passwordChanged: "Your password is changed, and your other devices are logged out.",
+  passwordAlreadySet:
+    "The current password was refused, but the new one already is your password. Your other devices are logged out.",
   alerts: "Alerts",
   alertsHint:
     "This page alerts you while it is open in the background. A phone may pause it to save power, and alerts then stop.",

@@ -30,6 +30,8 @@ export const FRENCH = {
   passwordChangeDeletesData:
     "Un changement déconnecte vos autres appareils et supprime leurs brouillons, messages non envoyés et clés de chiffrement.",
   passwordChanged: "Votre mot de passe est changé et vos autres appareils sont déconnectés.",
+  passwordAlreadySet:
+    "Le mot de passe actuel a été refusé, mais le nouveau est déjà le vôtre. Vos autres appareils sont déconnectés.",
   alerts: "Alertes",
   alertsHint:
     "Cette page vous alerte tant qu’elle est ouverte en arrière-plan. Un téléphone peut la suspendre pour économiser sa batterie ; les alertes cessent alors.",

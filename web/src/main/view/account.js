@@ -17,7 +17,9 @@ export function AccountSettings() {
       {
         label: "changePassword",
         action: ({ current, replacement }) =>
-          changePassword(current, replacement).then(() => getText("passwordChanged")),
+          changePassword(current, replacement).then((isChanged) =>
+            getText(isChanged ? "passwordChanged" : "passwordAlreadySet"),
+          ),
       },
       h(Field, {
         label: "currentPassword",

@@ -11,6 +11,7 @@ import { ApiError } from "../model/api.js";
 import { findFileSource } from "../model/downloads.js";
 import { isEditable, startEdit, startReply } from "../model/draft-relation.js";
 import { isRedacted, KEYLESS_USERS_PROPERTY, toText } from "../model/events.js";
+import { NO_RECIPIENT_CODE } from "../model/key-exchange.js";
 import { getTargetId, isEdit, isValidEdit } from "../model/relations.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
@@ -175,13 +176,20 @@ export function renderOutgoingMessage(room, message) {
     removeMessage();
   };
   const isFinal = isRefused || isHidden;
+  // The banner of such an invite has the cause. No keys can arrive.
+  const isExplained =
+    failure?.body.errcode === NO_RECIPIENT_CODE &&
+    room.network.status?.undelivered_invites?.some(({ state }) => state === "unknown_user");
   return h(
     "li",
     { key: transactionId, class: "message own" },
     target && h(Quotation, { room, target, displayName: room.getDisplayName(target.sender) }),
     h(LinkedText, { text }),
     relation?.edit && h("p", { class: "edited detail" }, getText("edited")),
-    failure && failure.status !== 0 && h(ErrorText, { error: new ApiError(failure.status, failure.body) }),
+    failure &&
+      failure.status !== 0 &&
+      !isExplained &&
+      h(ErrorText, { error: new ApiError(failure.status, failure.body) }),
     h(
       "footer",
       { class: "detail" },
