@@ -80,6 +80,9 @@ class DataLossParityTest extends FederationFixture {
             Table.UNVERIFIED_ACCOUNTS,
             Table.PROVISIONAL_ACCOUNTS,
             Table.UNDO_LOG,
+            // DepartedReportLossTest and ApplicationServiceTest lose these.
+            Table.REPORTED_REDACTIONS,
+            Table.SERVICE_MEMBER_CHANGES,
             // PopulatedServer lacks their use cases.
             Table.SERVICE_ALIAS_CHANGES,
             Table.MISSING_ROOM_VERSIONS,

@@ -2,8 +2,8 @@ package org.dunmore.weft.server.client.userdata;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -56,7 +56,7 @@ final class SeenEndpoint {
                         && oldRuns.stream().noneMatch(run -> run.containsEvent(view, room.getEvent(position))))
                 .collect(Collectors.toSet());
         if (!newPositions.isEmpty()) {
-            SortedSet<Integer> positions = new TreeSet<>(newPositions);
+            NavigableSet<Integer> positions = new TreeSet<>(newPositions);
             oldRuns.forEach(run ->
                     run.streamMessagePositions(view, userId).filter(needsRun).forEach(positions::add));
             gate.publishReceipt(
@@ -67,7 +67,7 @@ final class SeenEndpoint {
 
     /** Beyond {@link SeenRun#MAX_COUNT}, it prefers the runs with {@code newPositions}, and then the latest. */
     private static List<ReadRange> selectRanges(
-            RoomView view, String userId, SortedSet<Integer> positions, Set<Integer> newPositions) {
+            RoomView view, String userId, NavigableSet<Integer> positions, Set<Integer> newPositions) {
         Comparator<SeenRun> preference = Comparator.comparing((SeenRun run) -> newPositions.stream()
                         .anyMatch(position -> position >= run.firstPosition() && position <= run.lastPosition()))
                 .thenComparingInt(SeenRun::lastPosition);

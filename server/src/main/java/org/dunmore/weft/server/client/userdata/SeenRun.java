@@ -2,7 +2,7 @@ package org.dunmore.weft.server.client.userdata;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventTypes;
@@ -44,7 +44,7 @@ record SeenRun(int firstPosition, int lastPosition) {
     }
 
     /** Returns runs in log order that have the events at {@code positions}, and no other message for {@code userId}. */
-    static List<SeenRun> groupPositions(RoomView view, String userId, SortedSet<Integer> positions) {
+    static List<SeenRun> groupPositions(RoomView view, String userId, NavigableSet<Integer> positions) {
         List<SeenRun> runs = new ArrayList<>();
         for (int position : positions) {
             boolean extendsRun = !runs.isEmpty() && runs.getLast().canExtend(view, userId, position);
