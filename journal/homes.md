@@ -39,6 +39,7 @@ Simulated, with `HomesFixture`: camps of one server on 64 kbit/s up, 256 kbit/s 
 | A hub of six, and 20 peers | 80 | 25 to 26, for 16 on the link; 33 to 34 before the log yielded | 10.1 to 10.8, for 4 | 3.4 to 3.7 | 850 to 1,080 |
 
 In these runs each batch crossed each camp's link once. One earlier metered run uploaded twice, because a better home connected in the middle of the upload.
+With 48 camps that each wrote to all others, and came online for 30 s in four groups, all 2,256 batches had arrived after two rounds. The camps uploaded 2,256 and downloaded 2,333, the hub stored 3.3 copies of each, and no server was throttled (one run).
 About 3 s of each contact pass before the first batch: a probe, TLS, `Hello` and the offer. A metered camp dials more rarely. Offering the batches with the request would save a round trip.
 
 ## Not built

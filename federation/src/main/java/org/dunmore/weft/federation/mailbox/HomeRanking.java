@@ -41,9 +41,7 @@ final class HomeRanking {
 
     /** Only a connection shows which server a seed is. */
     void handleConnected(Peer peer) {
-        boolean isSeed = !context.node().settings().seeds().isEmpty()
-                && !context.peerManager().matchesAllSeeds(seed -> !seed.equals(peer));
-        if (isSeed && seeds.add(peer)) {
+        if (context.peerManager().isSeed(peer) && seeds.add(peer)) {
             ownCandidates = null;
         }
     }

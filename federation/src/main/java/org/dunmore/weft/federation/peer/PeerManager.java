@@ -410,7 +410,8 @@ public final class PeerManager {
         gossip.requestDigests();
     }
 
-    private boolean isSeed(Peer peer) {
+    /** Returns whether a dial of a seed's address has reached {@code peer}. */
+    public boolean isSeed(Peer peer) {
         return seeds.isSeed(peer);
     }
 
