@@ -16,6 +16,7 @@ from sends import SEARCH_WORD_COUNT
 from users import summarize_event
 
 CONVERGENCE_TIMEOUT_SECONDS = 60
+MAX_COUNT_RESPONSES = 30
 
 
 def normalize_event(event: Json) -> Json:
@@ -86,6 +87,18 @@ def read_all_digests(recorder: Recorder) -> list[Any]:
     return [recorder.cluster.get_digests(room_id, recorder.indexes) for room_id in recorder.room_anchors]
 
 
+def read_unread_counts(client: Connection, response: Json) -> dict[str, int]:
+    """Returns each room's notification_count, after the responses that complete those of an initial sync."""
+    counts: dict[str, Json] = {}
+    for _ in range(MAX_COUNT_RESPONSES):
+        for room_id, room in response.get("rooms", {}).get("join", {}).items():
+            counts[room_id] = room["unread_notifications"]
+        if not any("org.dunmore.weft.partial_counts" in value for value in counts.values()):
+            break
+        response = client.require_success("GET", f"/sync?timeout=1000&since={response['next_batch']}")
+    return {room_id: value["notification_count"] for room_id, value in counts.items()}
+
+
 def read_final_state(recorder: Recorder) -> None:
     for room_id in recorder.room_anchors:
         graph, servers = Graph(), {}
@@ -104,17 +117,15 @@ def read_final_state(recorder: Recorder) -> None:
     forms: dict[str, Json] = {}
     for user in recorder.users:
         client = user.devices[0].client
-        initial = client.require_success("GET", "/sync").get("rooms", {})
+        response = client.require_success("GET", "/sync")
+        initial = response.get("rooms", {})
         result: Json = {
             "server": user.server,
             "is_anchor": user.is_anchor,
             "joined_rooms": joined_rooms[user.user_id],
             "rooms": {},
             "invites": set(initial.get("invite", {})) & recorder.room_anchors.keys(),
-            "unread": {
-                room_id: room["unread_notifications"]["notification_count"]
-                for room_id, room in initial.get("join", {}).items()
-            },
+            "unread": read_unread_counts(client, response),
             "account_data": {},
         }
         recorder.record["users"][user.user_id] = result
