@@ -55,6 +55,11 @@ public final class RangeScheduler {
             return estimateMillis(owedCount);
         }
 
+        /** Returns the milliseconds until a request for {@code eventCount} further events would be delivered. */
+        public double estimateFinishMillis(long eventCount) {
+            return responseMillis + estimateMillis(owedCount + eventCount);
+        }
+
         /** Returns the milliseconds that {@code eventCount} events take, which may be infinite. */
         double estimateMillis(long eventCount) {
             return eventCount == 0 ? 0 : 1000 * eventCount / rate;
@@ -150,7 +155,10 @@ public final class RangeScheduler {
         double count = (double) probeCount;
         if (source.rate > 0) {
             double deadlineMillis = computeDeadlineMillis(source, sources);
-            double workMillis = Math.min(deadlineMillis, 2.0 * MIN_WORK_CYCLES * cycleMillis);
+            // A link speeds up whenever another room's gap ends, so half of the remainder stays unassigned.
+            double shareMillis =
+                    Math.min(deadlineMillis, Math.max((double) cycleMillis, estimateRemainingMillis(sources) / 2));
+            double workMillis = Math.min(shareMillis, 2.0 * MIN_WORK_CYCLES * cycleMillis);
             count = Math.min(source.rate * workMillis / 1000, (double)
                             (probeCount + MAX_GROWTH_FACTOR * source.deliveredCount))
                     - source.owedCount;

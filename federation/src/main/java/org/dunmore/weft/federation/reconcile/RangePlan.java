@@ -85,6 +85,7 @@ final class RangePlan {
             checkFirstRange(formerFirst, lastStallMillis, now);
         }
         reassignLostRanges();
+        removeRelievedSources();
         if (sources.isEmpty() || isGapStored()) {
             endPlan();
         } else if (ranges.size() < RangeScheduler.MAX_OPEN_RANGES) {
@@ -255,46 +256,55 @@ final class RangePlan {
         InboundStream last = Collections.max(
                 sources.keySet(),
                 Comparator.comparingDouble(stream -> describeSource(stream).estimateWorkMillis()));
-        List<Range> lastRanges = ranges.reversed().stream()
-                .dropWhile(range -> !range.stream.equals(last))
-                .takeWhile(range -> range.stream.equals(last))
-                .toList();
-        InboundStream helper = lastRanges.isEmpty()
-                        || last.ranges.awaitsResponse()
-                        || describeSource(last).backlogCount() >= getMinRangeCount()
-                ? null
-                : sources.keySet().stream()
-                        .filter(stream -> mayRelieve(stream, lastRanges.getFirst()))
-                        .max(Comparator.comparingDouble(
-                                stream -> describeSource(stream).rate()))
-                        .orElse(null);
-        if (helper == null) {
+        long owedCount = describeSource(last).owedCount();
+        // A slow source that happens to be idle would repeat what a fast one is about to take.
+        InboundStream helper = sources.keySet().stream()
+                .filter(stream -> !stream.link
+                        .getPeer()
+                        .getSite()
+                        .equals(last.link.getPeer().getSite()))
+                .min(Comparator.comparingDouble(stream -> describeSource(stream).estimateFinishMillis(owedCount)))
+                .orElse(null);
+        if (helper == null || describeSource(last).backlogCount() >= getMinRangeCount() || !mayRelieve(helper)) {
             return;
         }
+        List<Range> lastRanges = ranges.reversed().stream()
+                .filter(range -> range.stream.equals(last) && holdsRange(helper, range))
+                .toList();
         List<Range> relievedRanges = lastRanges.subList(
                 0,
                 RangeScheduler.countRelievedRanges(
                         describeSource(last),
                         describeSource(helper),
                         lastRanges.stream().map(openRanges::countEvents).toList()));
-        if (!relievedRanges.isEmpty()) {
-            openRanges.mergeAdjacentRanges(relievedRanges::contains);
-            requireNonNull(sources.get(last)).relievedCount += openRanges.countEvents(relievedRanges.getFirst());
-            reassignRange(relievedRanges.getFirst(), helper);
+        openRanges.mergeAdjacentRanges(relievedRanges::contains);
+        // From the last range on, because each precedes those before it at the helper.
+        for (Range range : relievedRanges) {
+            if (ranges.contains(range)) {
+                requireNonNull(sources.get(last)).relievedCount += openRanges.countEvents(range);
+                reassignRange(range, helper);
+            }
         }
     }
 
-    private boolean mayRelieve(InboundStream stream, Range range) {
+    private boolean mayRelieve(InboundStream stream) {
         Source source = describeSource(stream);
-        return !stream.link
-                        .getPeer()
-                        .getSite()
-                        .equals(range.stream.link.getPeer().getSite())
-                && !stream.ranges.awaitsResponse()
+        return !stream.ranges.awaitsResponse()
                 && requireNonNull(sources.get(stream)).relievedCount == 0
                 && source.backlogCount() < getMinRangeCount()
-                && source.estimateWorkMillis() < source.responseMillis()
-                && holdsRange(stream, range);
+                && source.estimateWorkMillis() < source.responseMillis();
+    }
+
+    /** Stops each source whose own ranges are stored, and which goes on with those that another has taken over. */
+    private void removeRelievedSources() {
+        for (InboundStream stream : List.copyOf(sources.keySet())) {
+            if (requireNonNull(sources.get(stream)).relievedCount > 0
+                    && sources.size() > 1
+                    && !stream.ranges.awaitsResponse()
+                    && ranges.stream().noneMatch(range -> range.stream.equals(stream))) {
+                removeSource(stream);
+            }
+        }
     }
 
     private void removeSource(InboundStream stream) {
