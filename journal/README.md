@@ -41,6 +41,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [text-model](text-model.md): A text model across the packs of a gap.
 - [control-bytes](control-bytes.md): Batches and short IDs for control messages.
 - [live-bytes](live-bytes.md): The bytes of a live event between sites.
+- [field-faults](field-faults.md): An MTU black hole, a proxy that hides the round trip, and a restart without DNS.
 - [tls](tls.md): The JDK's TLS with ACCP and X25519.
 - [set-up-at-400-servers](set-up-at-400-servers.md): Starting and joining 400 servers over thin links.
 - [set-up-at-1000-servers](set-up-at-1000-servers.md): Seeds, summaries, refusals of honest servers and scans among 1,000 servers.

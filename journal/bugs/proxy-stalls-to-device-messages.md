@@ -11,3 +11,4 @@
 - **Cost.** On a full link, a backlog of to-device messages can lengthen the round trip by about a quarter.
 - **Still open,** found by the tester of this fix. Without site labels, 48 to 78 messages arrived in 30 s, against 396 to 560 with them. The server log's bursts probably exceed the window's tolerance.
   `ProxiedLinkTest.toDeviceBacklogDrainsBesideTheServerLogWithoutSiteLabels` is expected to fail. Labels only raise the load at which it begins: in that simulation, beside 20, 30, 40 and 200 kB of rows a second, 500, 127, 63 and 63 of 500 messages arrive without labels, and 500, 500, 183 and 63 with them.
+- **Fixed since:** a confirmed proxy counts as a WAN ([field-faults](../field-faults.md#a-proxy-that-terminates-tcp)).

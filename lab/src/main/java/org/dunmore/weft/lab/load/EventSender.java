@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.lab.matrix.HttpStatusException;
 import org.dunmore.weft.lab.matrix.MatrixClient;
 import org.jspecify.annotations.Nullable;
@@ -133,12 +134,9 @@ public final class EventSender {
                     ledger.addConfirmation(new SendLedger.Confirmation(
                             request.room, server, EventId.parse(eventId), sentMicros, nowMicros, shownCount));
                 }
-                gapMeter.recordEvent(
-                        request.room,
-                        server,
-                        request.content.has("body")
-                                ? request.content.path("body").asString()
-                                : request.content.toString());
+                JsonNode body = request.content.get(
+                        request.type.equals(EventTypes.ENCRYPTED) ? MegolmContent.CIPHERTEXT_FIELD : "body");
+                gapMeter.recordEvent(request.room, server, body == null ? request.content.toString() : body.asString());
             }
             if (request.source == Source.LOAD) {
                 latencies.recordLatency(
