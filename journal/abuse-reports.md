@@ -26,4 +26,5 @@ The list becomes a first push rule without actions. Counts, highlights and pushe
 ## Server bans
 
 A refusal is not enough, because Mjolnir shows a repeated error only once. An ACL is therefore written with its seals, in one commit. Reading ACLs in the view instead would change what stored events show, and servers of different releases would disagree.
+Mjolnir 2.0.2, without encryption, then banned and unbanned a server by name, and banned it by a wildcard, on two real servers.
 An existing seal is not written again, because a new one would show the messages that the old one has hidden.

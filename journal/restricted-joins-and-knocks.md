@@ -14,6 +14,8 @@ Looking the room up in the user's spaces was rejected: that reads the state of e
 
 The first version asked only the servers in `via`. The browser test then got 403 in a split, because `via` named a server on the other side while a neighbor could have admitted the user. Connected servers are asked too.
 
+A new member reads the hierarchy and joins a room at once, and those queries can overtake their join of the space. The hierarchy's answer is cached for a minute, so an invite to the space suffices for it. The join itself is repeated twice if the user's own server knows that it should succeed.
+
 ## Knocks
 
 | Option | Result |

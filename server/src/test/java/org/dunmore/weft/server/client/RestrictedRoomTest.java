@@ -56,6 +56,20 @@ class RestrictedRoomTest {
     }
 
     @Test
+    void userWhoseJoinOfTheSpaceIsStillOnItsWaySeesAndJoinsTheRoom() {
+        String roomId = createRestrictedRoom("");
+        User newcomer = federation.registerUser("c.test", "newcomer");
+        owner.changeMembership(spaceId, "invite", newcomer.id).assertOk();
+        newcomer.joinRoom(spaceId).assertOk();
+        assertThat(listHierarchy(newcomer)).containsExactly(spaceId, roomId);
+        var join = newcomer.startRequest("POST", "/join/" + roomId, "{}");
+        ApiFixture.awaitScheduledTasks(100);
+        assertThat(server.getStateContent(roomId, "m.room.member", newcomer.id)).isEqualTo("{}");
+        federation.events.exchangeEvents();
+        join.join().assertOk();
+    }
+
+    @Test
     void refusalIsTheSameAsForAnUnknownRoom() {
         String roomId = createRestrictedRoom("");
         String expected = sendQuery("c.test", "!" + "A".repeat(43), "@far:c.test");

@@ -25,6 +25,9 @@ final class RestrictedJoins {
     /** The content property of such an invite that names the allowed room. */
     private static final String ALLOWED_BY = "org.dunmore.weft.allowed_by";
 
+    /** The user's join of the space travels through the space's tree, so a query can overtake it. */
+    private static final long[] RETRY_DELAYS_MILLIS = {1000, 4000};
+
     private static final long INVITE_POLL_MILLIS = 50;
     private static final int MAX_INVITE_POLL_COUNT = 300;
 
@@ -58,7 +61,7 @@ final class RestrictedJoins {
             return requestInvite(roomId, userId, List.of(context.serverName()))
                     .thenCompose(answer -> fetchRoom(roomId, userId, answer, namedServers));
         }
-        String describingServer = spaceRooms.findRestrictedRoomServer(roomId);
+        String describingServer = spaceRooms.findRestrictedRoomServer(roomId, userId);
         // A fetch fails only after many servers have refused it, so the invite comes first if it is known to be needed.
         return describingServer != null
                 ? prepareInvitedJoin(
@@ -77,7 +80,8 @@ final class RestrictedJoins {
 
     /** Without an answer the room may still be public, or have an invite that has not been delivered. */
     private CompletableFuture<Room> prepareInvitedJoin(RoomId roomId, String userId, List<String> serverNames) {
-        CompletableFuture<MemberQueries.Answer> request = requestInvite(roomId, userId, serverNames);
+        CompletableFuture<MemberQueries.Answer> request =
+                requestInvite(roomId, userId, serverNames, RETRY_DELAYS_MILLIS);
         return request.handle((_, failure) -> failure).thenCompose(failure -> {
             if (failure == null || ClientErrors.unwrapException(failure) instanceof MatrixException) {
                 return request.thenCompose(answer -> fetchRoom(roomId, userId, answer, serverNames));
@@ -91,11 +95,21 @@ final class RestrictedJoins {
 
     /** A {@link MatrixException} is final. A {@link RemoteFailureException} says nothing about the room. */
     private CompletableFuture<MemberQueries.Answer> requestInvite(
-            RoomId roomId, String userId, List<String> serverNames) {
+            RoomId roomId, String userId, List<String> serverNames, long... retryDelaysMillis) {
         ObjectNode arguments =
                 JsonFields.createObject().put("room_id", roomId.toString()).put("user_id", userId);
-        return memberships.pendingJoins.failIfLeft(
-                userId, queries.askServers(QUERY_TYPE, arguments, serverNames), _ -> roomId);
+        CompletableFuture<MemberQueries.Answer> request = queries.askServers(QUERY_TYPE, arguments, serverNames);
+        for (long delayMillis : retryDelaysMillis) {
+            request = request.exceptionallyCompose(failure -> {
+                if (!isForbidden(failure) || ClientErrors.unwrapException(failure) instanceof MatrixException) {
+                    return CompletableFuture.failedFuture(failure);
+                }
+                CompletableFuture<Void> timer = new CompletableFuture<>();
+                var _ = context.eventLoop().schedule(() -> timer.complete(null), delayMillis, TimeUnit.MILLISECONDS);
+                return timer.thenCompose(_ -> queries.askServers(QUERY_TYPE, arguments, serverNames));
+            });
+        }
+        return memberships.pendingJoins.failIfLeft(userId, request, _ -> roomId);
     }
 
     private CompletableFuture<Room> fetchRoom(

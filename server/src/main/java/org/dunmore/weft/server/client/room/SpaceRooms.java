@@ -20,6 +20,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -41,7 +42,7 @@ public final class SpaceRooms {
     private static final String QUERY_TYPE = "space_rooms";
     private static final String CHILD_TYPE = "m.space.child";
     private static final String ALLOWED_IDS = "allowed_room_ids";
-    private static final int MAX_RESTRICTED_ROOMS = 1024;
+    private static final int MAX_RESTRICTED_ROOMS = 512;
     private static final int MAX_CHILDREN = 256;
     private static final int MAX_CHILD_EVENTS = 2048;
     private static final int MAX_CHILD_BYTES = 512;
@@ -75,11 +76,13 @@ public final class SpaceRooms {
     private final ServerContext context;
     private final RemoteQueries queries;
     private final RoomDirectory directory;
-    private final Map<RoomId, String> serversByRestrictedRoom = new LruMap<>(MAX_RESTRICTED_ROOMS);
+    private final Map<RoomId, Restriction> restrictionsByRoom = new LruMap<>(MAX_RESTRICTED_ROOMS);
     private final Function<Room, RoomView> views;
 
     /** Holds failures as empty answers, so that the pages of one hierarchy ask each server once. */
     private final AsyncCache<Query, List<ObjectNode>> answers;
+
+    private record Restriction(String serverName, List<RoomId> allowedIds) {}
 
     record Query(String serverName, List<RoomId> roomIds) {}
 
@@ -106,10 +109,11 @@ public final class SpaceRooms {
         return AllowedRooms.findFollowedRoom(context, roomId);
     }
 
-    /** Returns the server that has last described the room as restricted, or null. */
+    /** Returns the server that has last described the room as restricted to a space that the user is in, or null. */
     @Nullable
-    String findRestrictedRoomServer(RoomId roomId) {
-        return serversByRestrictedRoom.get(roomId);
+    String findRestrictedRoomServer(RoomId roomId, String userId) {
+        Restriction restriction = restrictionsByRoom.get(roomId);
+        return restriction != null && isAllowed(restriction.allowedIds, userId) ? restriction.serverName : null;
     }
 
     /** Returns null unless the user is joined or invited, or is not banned and may join, read or knock. */
@@ -162,14 +166,14 @@ public final class SpaceRooms {
 
     /** The answer is the same for all users of this server, so it has the restricted rooms of any of them. */
     private boolean admitDescription(JsonFields room, String serverName, String userId) {
-        String joinRule = room.getString("join_rule");
-        if (joinRule.endsWith("restricted")) {
-            serversByRestrictedRoom.put(RoomId.parse(room.getString("room_id")), serverName);
+        List<RoomId> allowedIds =
+                room.getStrings(ALLOWED_IDS).stream().map(RoomId::parse).toList();
+        if (!allowedIds.isEmpty()) {
+            restrictionsByRoom.put(RoomId.parse(room.getString("room_id")), new Restriction(serverName, allowedIds));
         }
-        return !joinRule.equals("restricted")
+        return !room.getString("join_rule").equals("restricted")
                 || room.getBoolean("world_readable", false)
-                || isAllowed(
-                        room.getStrings(ALLOWED_IDS).stream().map(RoomId::parse).toList(), userId);
+                || isAllowed(allowedIds, userId);
     }
 
     private boolean isAllowed(List<RoomId> allowedIds, String userId) {
@@ -221,11 +225,17 @@ public final class SpaceRooms {
     private boolean admitsOrigin(Room room, JsonFields query) {
         String origin = query.getString("origin");
         return query.getBoolean("restricted", false)
-                && AllowedRooms.findRoom(
-                                context,
-                                AllowedRooms.listRoomIds(room),
-                                space -> space.getServers().isJoined(origin))
+                && AllowedRooms.findRoom(context, AllowedRooms.listRoomIds(room), space -> mayEnterSpace(space, origin))
                         != null;
+    }
+
+    /** A client reads the hierarchy at once after its join of the space, which may not have arrived. The answer is cached. */
+    private boolean mayEnterSpace(Room space, String serverName) {
+        return space.getServers().isJoined(serverName)
+                || space.getCurrentState().getJoinRule().equals("public")
+                || space.getCurrentState().selectEvents(StateCategory.INVITE).stream()
+                        .anyMatch(invite -> Identifiers.isUserOfServer(invite.getStateKey(), serverName)
+                                && !Declines.isDeclined(context.store(), invite));
     }
 
     private static boolean isOpen(Room room) {
