@@ -4,4 +4,5 @@ import "./client/attachments.js";
 import "./client/composing.js";
 import "./client/readers.js";
 import "./client/relations.js";
+import "./client/room-settings.js";
 import "./client/search.js";

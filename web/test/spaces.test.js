@@ -60,6 +60,7 @@ test("a knock in a split outlasts a restore of its server, and a moderator answe
   await nurse.callApi("POST", `/join/${roomId}`, {});
   const leadPage = await pages.openRoom(lead, "Clinic");
   await clickButton(leadPage, "People");
+  await leadPage.getByText("Room settings").click();
   await leadPage.getByLabel("Who can join").selectOption({ label: "Invited people; anyone can ask" });
   await clickButton(leadPage.locator("form", { hasText: "Who can join" }), "Save");
   await waitUntil(

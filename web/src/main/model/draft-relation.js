@@ -4,6 +4,7 @@ import { toText } from "./events.js";
 import { getCurrentContent } from "./relations.js";
 import { ownUserId } from "./storage.js";
 
+const USER_ID = /(?<!\w)@[a-z0-9._=/+-]+:[a-z0-9.-]*[a-z0-9]/g;
 const EDITABLE_TYPES = ["m.text", "m.emote", "m.notice"];
 
 /**
@@ -78,15 +79,23 @@ export function createTextContent(body, relation) {
       "m.relates_to": { rel_type: "m.replace", event_id: relation.eventId },
     };
   }
-  if (!relation?.reply) return { msgtype: "m.text", body };
+  const mentionedIds = body.match(USER_ID) ?? [];
+  // Without the property, a server also looks for the recipients' names in the text.
+  if (!relation?.reply)
+    return { msgtype: "m.text", body, ...(mentionedIds.length > 0 && { "m.mentions": createMentions(mentionedIds) }) };
   const { sender, threadId } = relation.reply;
   return {
     msgtype: "m.text",
     body,
-    "m.mentions": { user_ids: sender === ownUserId ? [] : [sender] },
+    "m.mentions": createMentions([sender, ...mentionedIds]),
     "m.relates_to": {
       ...(threadId && { rel_type: "m.thread", event_id: threadId }),
       "m.in_reply_to": { event_id: relation.eventId },
     },
   };
+}
+
+/** @param {string[]} userIds */
+function createMentions(userIds) {
+  return { user_ids: [...new Set(userIds)].filter((userId) => userId !== ownUserId) };
 }

@@ -1,11 +1,13 @@
 /** @import { MatrixEvent } from "./events.js" */
 /** @import { Room } from "./room.js" */
+
 import { callApi, encodePath, requireApiError } from "./api.js";
 import { applyChanges, losesEdit } from "./relations.js";
+import { listPinnedIds } from "./room-settings.js";
 import { Task } from "./task.js";
 import { getPredecessorId } from "./upgrades.js";
 
-/** The events that replies and edits refer to. Those outside the timeline's window are fetched. */
+/** The events that replies, edits and pins refer to. Those outside the timeline's window are fetched. */
 export class RelationTargets {
   /** @type {Map<string, MatrixEvent | null>} null if the server does not show the event */
   #eventsById = new Map();
@@ -42,8 +44,9 @@ export class RelationTargets {
     }
   }
 
-  /** @param {string[]} targetIds the events that are needed, the most urgent last; empty strings are ignored */
-  startRequest(targetIds) {
+  /** @param {string[]} neededIds the events that are needed beside the pinned ones, the most urgent last; empty strings are ignored */
+  startRequest(neededIds) {
+    const targetIds = [...listPinnedIds(this.#room), ...neededIds];
     const usedIds = new Set(targetIds);
     const eventsById = this.#eventsById;
     for (const eventId of eventsById.keys()) if (!usedIds.has(eventId)) eventsById.delete(eventId);

@@ -321,6 +321,16 @@ export const ARABIC = {
   ignoredUsers: "الأشخاص المتجاهَلون",
   messageIgnored: "رسالة من شخص تتجاهله",
 
+  // Room settings and pins
+  roomSettings: "إعدادات الغرفة",
+  roomTopic: "الموضوع",
+  muteRoom: "كتم هذه الغرفة",
+  unmuteRoom: "إلغاء كتم هذه الغرفة",
+  muteHint: "الغرفة المكتومة لا تحسب ولا تنبّه إلا للإشارات والرسائل العاجلة، على كل أجهزتك.",
+  pin: "تثبيت",
+  unpin: "إلغاء التثبيت",
+  pinnedCount: "الرسائل المثبّتة: {count}",
+
   // Errors
   noConnection: "لا يوجد اتصال بخادمك.",
   serverBusy: "خادمك مشغول. حاول مجددًا بعد قليل.",

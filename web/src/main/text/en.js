@@ -325,6 +325,16 @@ export const ENGLISH = {
   ignoredUsers: "Ignored people",
   messageIgnored: "Message from a person whom you ignore",
 
+  // Room settings and pins
+  roomSettings: "Room settings",
+  roomTopic: "Topic",
+  muteRoom: "Mute this room",
+  unmuteRoom: "Unmute this room",
+  muteHint: "A muted room counts and alerts only mentions and urgent messages, on all your devices.",
+  pin: "Pin",
+  unpin: "Unpin",
+  pinnedCount: "Pinned messages: {count}",
+
   // Errors
   noConnection: "No connection to your server.",
   serverBusy: "Your server is busy. Try again in a moment.",

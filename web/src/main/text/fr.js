@@ -342,6 +342,17 @@ export const FRENCH = {
   ignoredUsers: "Personnes ignorées",
   messageIgnored: "Message d’une personne que vous ignorez",
 
+  // Room settings and pins
+  roomSettings: "Paramètres du salon",
+  roomTopic: "Sujet",
+  muteRoom: "Mettre ce salon en sourdine",
+  unmuteRoom: "Réactiver les alertes de ce salon",
+  muteHint:
+    "Un salon en sourdine ne compte et ne signale que les mentions et les messages urgents, sur tous vos appareils.",
+  pin: "Épingler",
+  unpin: "Désépingler",
+  pinnedCount: "Messages épinglés : {count}",
+
   // Errors
   noConnection: "Pas de connexion à votre serveur.",
   serverBusy: "Votre serveur est occupé. Réessayez dans un instant.",

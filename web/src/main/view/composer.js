@@ -8,6 +8,7 @@ import { mayNotifyRoom } from "../model/urgent.js";
 import { getText } from "../text/translate.js";
 import { ErrorText, Form, SymbolButton } from "./controls.js";
 import { LocationButton } from "./location.js";
+import { MentionPicker } from "./mentions.js";
 import { h, useLayoutEffect, useRef } from "./preact.js";
 import { findPlainTarget, Quotation } from "./quotation.js";
 import { AttachButton, RecordButton } from "./upload.js";
@@ -46,6 +47,7 @@ export function Composer({ room }) {
     room.state.isOwnUserSealed() && h("p", { class: "banner error", role: "alert" }, getText("youAreSealed")),
     keyError?.status !== 0 && h(ErrorText, { error: keyError }),
     relation && renderRelation(room, relation),
+    h(MentionPicker, { room, focusDraft: () => input.current?.focus() }),
     h(
       Form,
       { label: "send", action: () => sendDraft(), keepsValues: true },

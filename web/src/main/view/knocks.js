@@ -1,8 +1,8 @@
 /** @import { Room } from "../model/room.js" */
 import { changeMembership, inviteUser } from "../model/actions.js";
-import { callApi, encodePath } from "../model/api.js";
 import { JOIN_RULES_TYPE, toText } from "../model/events.js";
 import { sendKnock } from "../model/knocks.js";
+import { putState } from "../model/room-settings.js";
 import { createSpaceRule, isSpace, listChildIds } from "../model/spaces.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
@@ -86,7 +86,7 @@ export function JoinRuleForm({ room }) {
   if (!labelsByValue.has(currentValue)) labelsByValue.set(currentValue, getText("joinRuleOther"));
   /** @param {Record<string, string>} fields */
   const action = async ({ rule }) => {
-    await callApi("PUT", encodePath`/rooms/${room.id}/state/${JOIN_RULES_TYPE}`, JSON.parse(rule));
+    await putState(room, JOIN_RULES_TYPE, JSON.parse(rule));
     return getText("saved");
   };
   return h(

@@ -13,6 +13,7 @@ import { isEditable, startEdit, startReply } from "../model/draft-relation.js";
 import { isRedacted, KEYLESS_USERS_PROPERTY, toText } from "../model/events.js";
 import { NO_RECIPIENT_CODE } from "../model/key-exchange.js";
 import { getTargetId, isEdit, isValidEdit } from "../model/relations.js";
+import { listPinnedIds, PINS_TYPE, setPinned } from "../model/room-settings.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { getSuccessorId } from "../model/upgrades.js";
@@ -43,7 +44,7 @@ import { getRoomTitle } from "./room-list.js";
  * @property {FileRequest | undefined} fileRequest
  * @property {ReactionList | undefined} reactions
  *
- * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, loggedOutUsers: string, isUnencrypted: boolean, isIgnored: boolean, isUrgent: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
+ * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, loggedOutUsers: string, isUnencrypted: boolean, isIgnored: boolean, canPin: boolean, isUrgent: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
  */
 
 const MemoizedMessage = memoizeComponent(Message);
@@ -74,6 +75,7 @@ export function renderMessage(room, storedEvent, delivery) {
       .filter((userId) => room.readers.isUnreadBy(event, userId))
       .join(getText("listSeparator")),
     isIgnored: isIgnored(event.sender),
+    canPin: room.state.canSendState(PINS_TYPE) && !listPinnedIds(room).includes(event.event_id),
     isUrgent: isUrgentEvent(room, storedEvent),
     isMarked: event.event_id === store.markedEventId,
     dayOfMonth: new Date().getDate(),
@@ -128,6 +130,10 @@ function Message(props) {
           "div",
           { class: "message-actions" },
           canSend && !isEdit(event) && renderResponseButtons(room, event, props.isUnencrypted),
+          canSend &&
+            props.canPin &&
+            !isEdit(event) &&
+            h(Button, { label: "pin", action: () => setPinned(room, event.event_id, true) }),
           !isOwn && canSend && h(ReportButton, { room, eventId: event.event_id }),
           canRedact && h(Button, { label: "remove", action: () => confirmRedaction(room, event) }),
         ),

@@ -10,12 +10,13 @@ import { getText } from "../text/translate.js";
 import { IgnoreButton, ReportButton, ReportList } from "./abuse.js";
 import { Button, Field, Form, UserName } from "./controls.js";
 import { showConfirmation } from "./dialog.js";
-import { JoinRuleForm, renderKnockList } from "./knocks.js";
+import { renderKnockList } from "./knocks.js";
 import { renderServerActions, renderUserActions } from "./moderation.js";
 import { INVITE_LABELS } from "./network.js";
 import { h, useState } from "./preact.js";
 import { DirectMessageButton, UserField } from "./room-forms.js";
 import { getRoomTitle } from "./room-list.js";
+import { RoomSettings } from "./room-settings.js";
 import { UpgradeButton } from "./upgrade.js";
 
 const MAX_ROWS = 100;
@@ -62,6 +63,7 @@ export function PeoplePanel({ room }) {
     "section",
     { class: "scrolling" },
     h("p", { id: "room-address", class: "detail" }, getText("roomAddressIs", { address: state.getAlias() || room.id })),
+    h(RoomSettings, { room }),
     h(ReportList, { room }),
     renderKnockList(room),
     state.hasPower(ownUserId, "invite") &&
@@ -76,7 +78,6 @@ export function PeoplePanel({ room }) {
       ? h("p", { class: "note warning" }, getText("listMayBeIncomplete"))
       : !room.membersTask.isCurrent() && h("p", { class: "detail" }, getText("loading")),
     renderList("server-list", "servers", matchingServers, (name) => renderServer(room, name)),
-    h(JoinRuleForm, { room }),
     h(UpgradeButton, { room }),
     h(ReportButton, { room, eventId: "" }),
     h(Button, { label: "leaveRoom", action: () => confirmLeave(room) }),

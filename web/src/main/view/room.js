@@ -15,6 +15,7 @@ import { PeoplePanel } from "./people.js";
 import { Fragment, h } from "./preact.js";
 import { formatLateCount } from "./room-badges.js";
 import { getRoomTitle } from "./room-list.js";
+import { PinnedMessages } from "./room-settings.js";
 import { SpacePanel } from "./space.js";
 import { TimelineView } from "./timeline.js";
 import { renderPredecessorLinks, renderSuccessorLink } from "./upgrade.js";
@@ -97,6 +98,7 @@ function ChatPanel({ room }) {
     null,
     (room === current ? earlierRooms : [current]).map((other) => renderChatLink(other, other === current)),
     renderPredecessorLinks(room),
+    h(PinnedMessages, { room }),
     h(TimelineView, { room }),
     isReplaced && renderSuccessorLink(room),
     room.section !== "join"
