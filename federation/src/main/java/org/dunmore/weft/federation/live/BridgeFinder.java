@@ -105,8 +105,13 @@ final class BridgeFinder {
             Connection connection = member.getConnection();
             if (connection != null && !member.isMetered() && !connection.wasHeardSince(sinceMillis)) {
                 // The cut may have taken this connection too, and a quiet room would notice that only at its next
-                // event.
-                connection.checkAlive(0);
+                // event. But a new member is absent only until it has found a parent.
+                long pingMillis = sinceMillis + (entry.getValue().followsJoin() ? getTreeRepairMillis(member) : 0);
+                if (now >= pingMillis) {
+                    connection.checkAlive(0);
+                } else {
+                    nextMillis = Math.min(nextMillis, pingMillis);
+                }
             }
             boolean reached = wasReachedSince(member, sinceMillis);
             long dueMillis = reached && !member.isSoleContact()

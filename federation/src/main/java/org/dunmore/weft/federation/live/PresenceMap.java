@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class PresenceMap {
     private static final long SEND_INTERVAL_MILLIS = 100;
 
-    /** Since when a member has been out of the tree, by both clocks. */
-    record Absence(long sinceMillis, long sinceWallMillis) {}
+    /** Since when a member has been out of the tree, by both clocks, and whether it has been since this server learned of its join. */
+    record Absence(long sinceMillis, long sinceWallMillis, boolean followsJoin) {}
 
     private final Scheduler scheduler;
     private final RoomReplica replica;
@@ -74,19 +74,25 @@ final class PresenceMap {
             }
             lastChangeMillis = now;
             reports = currentReports;
+            List<Peer> formerMembers = members;
             members = replica.getMembers();
-            updateAbsences(now);
+            updateAbsences(formerMembers, now);
             reports.keySet().forEach(link -> link.setPresenceToSend(collectPresence(link)));
         }
         return Scheduler.NEVER;
     }
 
-    private void updateAbsences(long now) {
+    private void updateAbsences(List<Peer> formerMembers, long now) {
         Set<Integer> present = collectPresence(null);
         Map<Peer, Absence> currentAbsences = new LinkedHashMap<>();
         for (Peer member : members) {
             if (!present.contains(getHash(member))) {
-                currentAbsences.put(member, absences.getOrDefault(member, new Absence(now, scheduler.getWallMillis())));
+                Absence absence = absences.get(member);
+                currentAbsences.put(
+                        member,
+                        absence != null
+                                ? absence
+                                : new Absence(now, scheduler.getWallMillis(), !formerMembers.contains(member)));
             }
         }
 
