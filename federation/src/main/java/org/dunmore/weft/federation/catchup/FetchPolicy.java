@@ -101,6 +101,18 @@ public final class FetchPolicy {
     }
 
     /**
+     * Returns whether to go around a relay for a peer on a short path, which is {@code leadMillis} ahead of this server.
+     * An import that has waited for {@code idleMillis} beside a link that is not busy shows that the relay limits the gap.
+     */
+    public static boolean isRelayLagging(Situation situation, long leadMillis, long idleMillis) {
+        return situation.relation == Relation.NEIGHBOR
+                && situation.report == Report.GAP
+                && !situation.linkBusy
+                && leadMillis > 2 * situation.periodMillis
+                && idleMillis >= Math.max(1, situation.rank) * situation.periodMillis;
+    }
+
+    /**
      * Returns whether a further link would shorten a gap by more than its subscription costs. A gap of a few ranges gains only if
      * its own link is crowded, which shows once it has been missing for {@code waitMillis}.
      */

@@ -14,6 +14,8 @@ public final class FetchScheduler {
     /** A relay that is short of CPU pauses for this long between two packs. */
     private static final long RELAY_PAUSE_MILLIS = 3000;
 
+    private static final int MAX_BYPASS_ROUND_TRIP_MILLIS = 20;
+
     /**
      * A peer without a stream, whose events have been missing since it announced them at {@code missingSinceMillis}.
      *
@@ -39,6 +41,7 @@ public final class FetchScheduler {
     private @Nullable ReportedGap reportedGap;
     private long lastReportMillis = Scheduler.DISTANT_PAST;
     private long lastSlowReportMillis = Scheduler.DISTANT_PAST;
+    private long importIdleSinceMillis = Scheduler.DISTANT_PAST;
     private long packIntervalMillis;
     private int eventBytes = GapSize.TYPICAL_EVENT_BYTES;
 
@@ -94,6 +97,7 @@ public final class FetchScheduler {
      * @param lastSpuriousFetchMillis when the tree last overtook a fetch on a LAN
      */
     public void startFetch(List<Candidate> candidates, long lastBusyMillis, long lastSpuriousFetchMillis, long now) {
+        importIdleSinceMillis = Math.max(importIdleSinceMillis, lastBusyMillis);
         for (Candidate candidate : candidates) {
             FetchReason reason = isInBackoff(candidate, now)
                     ? null
@@ -175,6 +179,9 @@ public final class FetchScheduler {
                 || endMillis - progressMillis >= FetchPolicy.getStallTimeoutMillis(situation)) {
             return candidate.relation == Relation.OFFER ? FetchReason.OFFER : FetchReason.STALLED_SOURCE;
         }
+        if (target != null && isRelayLagging(candidate, target, situation, now)) {
+            return FetchReason.SLOW_SOURCE;
+        }
         // On a busy link a gap is slow for as long as others precede it.
         long slowSinceMillis =
                 Math.max(candidate.missingSinceMillis, situation.linkBusy() ? queuedMillis : Scheduler.DISTANT_PAST);
@@ -196,6 +203,21 @@ public final class FetchScheduler {
         GapEstimate estimate = target == null && candidate.relation == Relation.CONNECTED ? reportedGap : target;
         return backlogAccount.getQueuedUntilMillis(
                 estimate == null ? 0 : estimate.getMissingCount() * eventBytes, candidate.missingSinceMillis);
+    }
+
+    /** A relay that has delivered nothing counts as stalled instead. On a long path, pings do not show a full link. */
+    private boolean isRelayLagging(Candidate candidate, FetchTarget target, Situation situation, long now) {
+        Peer peer = candidate.source.getPeer();
+        return reportedGap != null
+                && hasRecentGapPack(now)
+                && peer.getMinRoundTripMillis() < MAX_BYPASS_ROUND_TRIP_MILLIS
+                && !candidate.atCamp
+                && (!peer.isShared() || now >= slowFetchBackoff.getEndMillis())
+                && target.getMissingCount() * eventBytes >= 4L * GapSize.LARGE_BYTES
+                && FetchPolicy.isRelayLagging(
+                        situation,
+                        reportedGap.estimateMillis(target.getMissingCount(), now),
+                        now - Math.max(importIdleSinceMillis, candidate.missingSinceMillis));
     }
 
     /** A report outlasts its end by a period, because a change of the source interrupts it. */

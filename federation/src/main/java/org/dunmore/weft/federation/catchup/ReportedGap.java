@@ -28,6 +28,11 @@ final class ReportedGap implements GapEstimate {
 
     @Override
     public long estimateRemainingMillis(long now) {
-        return 1000L * pendingCount / Math.max(1, goodput.getRatePerSecond(now));
+        return estimateMillis(pendingCount, now);
+    }
+
+    /** Returns the time for {@code eventCount} events at the rate at which this gap is stored. */
+    long estimateMillis(long eventCount, long now) {
+        return 1000 * eventCount / Math.max(1, goodput.getRatePerSecond(now));
     }
 }

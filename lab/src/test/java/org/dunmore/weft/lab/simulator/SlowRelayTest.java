@@ -7,26 +7,37 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two sites on a fast link. Server 4 ranks first in its site, and so passes the gap on to servers 5 to 7. */
+/** Two sites on a short link. Server 4 ranks first in its site, and so passes the gap on to servers 5 to 7. */
 @Tag("slow")
 class SlowRelayTest {
+    private static final long FAST_BITS_PER_SECOND = 1_000_000_000;
+
+    private record Heal(long millis, long linkByteCount) {}
+
     @Test
-    @ExpectedToFail(
-            value =
-                    "a relay passes on a pack only after its own import, and no rule avoids a source that needs under 30 s",
-            withExceptions = AssertionError.class)
     void relayThatLacksCpuTimeDoesNotSlowTheHealOfOthers() {
-        long undisturbedMillis = measureHealMillis(1);
+        Heal undisturbed = measureHeal(FAST_BITS_PER_SECOND, 1);
 
-        long slowMillis = measureHealMillis(20);
+        Heal slow = measureHeal(FAST_BITS_PER_SECOND, 20);
 
-        assertThat(slowMillis).isLessThan(2 * undisturbedMillis + 2000);
+        assertThat(slow.millis).isLessThan(2 * undisturbed.millis + 2000);
+        assertThat(slow.linkByteCount).isLessThan(3 * undisturbed.linkByteCount / 2);
     }
 
-    private static long measureHealMillis(double relayCostFactor) {
-        TreeFixture fixture = new TreeFixture("aaaabbbb").addLink("ab", 1_000_000_000, 10);
+    @ParameterizedTest
+    @ValueSource(longs = {2_000_000, 5_000_000})
+    void relayBehindAThinLinkIsNotBypassed(long bitsPerSecond) {
+        long copyByteCount = measureHeal(FAST_BITS_PER_SECOND, 1).linkByteCount;
+
+        Heal heal = measureHeal(bitsPerSecond, 1);
+        assertThat(heal.linkByteCount).isLessThan(11 * copyByteCount / 10);
+    }
+
+    private static Heal measureHeal(long bitsPerSecond, double relayCostFactor) {
+        TreeFixture fixture = new TreeFixture("aaaabbbb").addLink("ab", bitsPerSecond, 10);
         Simulation simulation = fixture.simulation;
         simulation.disableEventChecks();
         simulation
@@ -37,12 +48,18 @@ class SlowRelayTest {
         EventId eventId = simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 60_000, 40));
         simulation.runFor(20_000);
         List<SimulatedServer> others = simulation.selectServers(5, 6, 7);
+        long startByteCount = countLinkBytes(fixture);
 
         fixture.network.healNetwork();
 
-        return simulation.runUntil(
+        long millis = simulation.runUntil(
                 () -> others.stream().allMatch(server -> server.hasEvent(roomId, eventId)),
                 Simulation.CONVERGENCE_MILLIS,
                 () -> "a server lacks the gap");
+        return new Heal(millis, countLinkBytes(fixture) - startByteCount);
+    }
+
+    private static long countLinkBytes(TreeFixture fixture) {
+        return fixture.network.countBytes(fixture.selectSites("a"), fixture.selectSites("b"));
     }
 }
