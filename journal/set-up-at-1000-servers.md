@@ -47,6 +47,20 @@ A higher threshold at the receiver was rejected: any threshold has two sides. Th
 
 Two further charges could throttle an honest peer, although no run showed it. The tips of a server whose join had not arrived were charged again at every append, and new descriptors counted as overhead, which 7,000 of them exceed.
 
+## Paced handshakes
+
+With the changes above, 1,000 real servers on 50 hosts completed the set-up in 204 s, without a refusal or a throttle. But from 75 to 135 s the median host was 47 to 77% idle, and made 1 to 3 handshakes a second for each server.
+The profile had 1.5% of its samples in `DialPolicy.createLinkCost`, all on the path of *paced* handshakes, and none in a retry. A join's history had counted as a heal, slow pings as a full link, and slow handshakes as no evidence of a rate.
+A server of a site of 125 then gets one urgent handshake in 21 s. Pacing now takes a recovery in the last 20 s, and a site with no round trip under 20 ms.
+
+The simulator does not confirm the gain, because its handshakes wait for no CPU. With the rate evidence removed, the joins of 500 servers took 60 s before and 71 s after, both limited by single late descriptors.
+On field links at a quarter of their rates, 100 servers took 62 s before and 64 s after.
+
+## What limits a set-up on field links
+
+In that run of 100 servers, headers and acknowledgements were 52% of the fullest link, and packs with their duplicates 13%. Each of the 5,576 joins caused 47 announcements, 35 presence reports, 11 changes of a link's mode and 7 subscriptions,
+because every new member changes the room's tree. A real server's profile is flat too: compilation 19 to 25%, link updates up to 17%, and nothing else above 14%.
+
 ## Joins over a thin link
 
 40 new servers without labels start and join across 256 kbit/s ([earlier attempts](bugs/joins-wait-on-congested-link.md)). Those attempts assumed that new servers cannot find each other without the directory. But their source knows who is at the same distance, and four descriptors suffice.
@@ -57,6 +71,7 @@ Two further charges could throttle an honest peer, although no run showed it. Th
 | Buckets, and a long timeout for seeds (1 seed) | 84 | 2 |
 | Also, the source names neighbors first (6 seeds) | 46 to 63 | 1 in all |
 | Also, no descriptors back to far seeds, and retries of a source that has responded (12 seeds) | 41 to 56; once 92 | 0 |
+| The same seeds after the change of pacing, and other changes | 46 to 56; once 61 | 1 in all, with a retryable error |
 
 What remains is 40 copies of the history, because the joins begin before a neighbor has it.
 
@@ -68,4 +83,5 @@ What remains is 40 copies of the history, because the joins begin before a neigh
 | `/metrics` built the overview | Those gauges are cached for 10 ms a server |
 | `ContactGraph` searched after every report | At most once in 5 ms a server |
 | `PeerChangeDetector` | The connected peers, and 128 others in rotation |
+| `SiteMap`, every 2 s | While nothing changes, 2 s later for each 256 servers |
 | `ReportStore` rehashed all names for each new one | An index in the directory |

@@ -32,6 +32,7 @@ final class DirectoryGossip {
     /** The summary of a smaller directory is no longer than the digests of both ends' buckets. */
     private static final int MIN_RECORDS_FOR_BUCKETS = DirectoryDigest.BUCKET_COUNT;
 
+    private static final int SCANNED_RECORDS_PER_COST = 16;
     private static final int REQUESTED_PEER_COUNT = 2;
     private static final long REQUEST_INTERVAL_MILLIS = 3000;
 
@@ -126,13 +127,14 @@ final class DirectoryGossip {
 
     /** Answers a summary, and returns the cost. If it is limited and lacks many records, the peer chooses a source by the digest. */
     long handleSummary(Connection connection, DirectorySummary message) {
+        long scanCost = directory.countRecords() / SCANNED_RECORDS_PER_COST;
         if (!message.limited() || !directory.hasManyMoreRecords(message)) {
-            return directory.handleSummary(connection, message);
+            return scanCost + directory.handleSummary(connection, message);
         }
         Directory.cancelTransfer(connection);
         connection.unansweredDigestCount = Math.max(0, connection.unansweredDigestCount - 1);
         sendDigest(connection);
-        return message.hashes().size();
+        return scanCost + message.hashes().size();
     }
 
     /** Makes some peers send a changed digest now, which they would otherwise send with a later heartbeat. */

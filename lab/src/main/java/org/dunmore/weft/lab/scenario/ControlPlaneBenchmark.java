@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
@@ -18,7 +19,9 @@ import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -31,7 +34,12 @@ import tools.jackson.databind.node.ObjectNode;
 final class ControlPlaneBenchmark implements Callable<Integer> {
     private static final long PHASE_TIMEOUT_MILLIS = 600_000;
 
+    private static final int MAX_OPTION_VALUE = 100_000;
+
     private record Membership(Population.Room room, int user) {}
+
+    @Spec
+    private CommandSpec command;
 
     @Mixin
     private ScenarioOptions scenarioOptions;
@@ -73,6 +81,14 @@ final class ControlPlaneBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (!(cpuCostFactor >= 0 && cpuCostFactor <= 1000)) {
+            throw new IllegalArgumentException("--cpu-cost is " + cpuCostFactor + ", expected 0 to 1000");
+        }
+        if (IntStream.of(startSpreadSeconds, maxRoundTripErrorMillis, idleSeconds)
+                .anyMatch(value -> value < 0 || value > MAX_OPTION_VALUE)) {
+            throw new IllegalArgumentException(
+                    "--start-spread, --round-trip-error and --idle must be 0 to " + MAX_OPTION_VALUE);
+        }
         Simulation.setDebugLog(false);
         scenario = scenarioOptions.readScenario();
         simulation = new Simulation(scenario.cluster().seed, scenario.cluster().serverCount);
@@ -206,7 +222,7 @@ final class ControlPlaneBenchmark implements Callable<Integer> {
         ObjectNode messages = report.putObject("messages");
         messageCounts.forEach((type, counts) ->
                 messages.putArray(type).add(counts[0]).add(counts[1]).add(counts[2]));
-        System.out.println(report);
+        command.commandLine().getOut().println(report);
         messageCounts.clear();
         joinMicros.reset();
         failedJoinCount = 0;
