@@ -35,6 +35,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [relays](relays.md): Relays for servers behind NAT.
 - [blocked-pairs](blocked-pairs.md): Relays for servers that have addresses but cannot reach each other.
 - [link-scheduler](link-scheduler.md): Scheduling one link among the connections that share it.
+- [full-links](full-links.md): Where the links of a large site go in a heal, the order of rooms on a link, and what trunks need.
+- [dial-and-fetch-deadlines](dial-and-fetch-deadlines.md): The reserved share of dials, and how long a queued room waits before a second fetch.
 - [link-window](link-window.md): A camp's downlink beside its full uplink.
 - [camp-uplinks](camp-uplinks.md): What else crossed a camp's uplink in a heal, and the rules that keep it off.
 - [slow-links](slow-links.md): Filling a slow link at once, and dense packs.

@@ -81,6 +81,38 @@ class CampUplinkTest {
         campsDoNotWaitForTheHandshakeTimeoutsOfAPausedHub(3000, 6000);
     }
 
+    /** Server 0 is the parent of both camps in one room, and withholds. Server 1 sends each camp a gap of 150 s in another. */
+    @Test
+    @ExpectedToFail(
+            value = "a server that receives a gap dials no camp for a lazy link",
+            withExceptions = AssertionError.class)
+    void campsPassAWithholdingParentWhileTheyReceiveGaps() {
+        TreeFixture attacked = new TreeFixture("Hhhhhhhhxy")
+                .addLink("hx", 256_000, 600)
+                .addLink("hy", 256_000, 600)
+                .addLink("xy", 2_000_000, 700)
+                .startServers();
+        Simulation attackedSimulation = attacked.simulation;
+        SimulatedServer sender = attackedSimulation.getServer(8);
+        SimulatedServer receiver = attackedSimulation.getServer(9);
+        RoomId roomId = attacked.createRankedRoom(0, 8, 9);
+        for (RoomId gapRoomId : List.of(attacked.createRankedRoom(1, 8), attacked.createRankedRoom(1, 9))) {
+            attackedSimulation.awaitResult(attackedSimulation.getUser(1).sendMessages(gapRoomId, 15_000, TEXT_LENGTH));
+        }
+        attackedSimulation.runFor(15_000);
+        attacked.startAttack(roomId);
+        sender.getProcess().resetConnections(receiver);
+        receiver.getProcess().resetConnections(sender);
+
+        EventId eventId =
+                attackedSimulation.awaitResult(attackedSimulation.getUser(8).sendMessage(roomId));
+
+        attackedSimulation.runUntil(
+                () -> receiver.hasEvent(roomId, eventId),
+                Simulation.CONVERGENCE_MILLIS,
+                () -> "the message is missing");
+    }
+
     /** TCP would send whatever the socket has taken ahead of the smallest gap, and without a grant. */
     @Test
     void eventsOfAShortCutWaitForGrants() {
