@@ -212,6 +212,11 @@ public final class Node implements Protocol, RoomGateway {
         scheduler.setSendIntervalMillis(millis);
     }
 
+    /** See {@link Scheduler#getPollDelayMillis}. */
+    public void setPollDelayMillis(long millis) {
+        scheduler.setPollDelayMillis(millis);
+    }
+
     /** Returns whether the server appends so often that live events wait for batches. */
     public boolean isBatching() {
         return replicator.isBatching();

@@ -205,12 +205,10 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         driver = newDriver;
         node.setPacketRoundTrips(newDriver::measureRoundTripMillis);
         newDriver.requestPoll();
-        new LoadSampler(
-                        eventLoop,
-                        pollInterval,
-                        () -> sampleCatchUp(node),
-                        node::isBatching,
-                        node::setSendIntervalMillis)
+        new LoadSampler(eventLoop, pollInterval, () -> sampleCatchUp(node), node::isBatching, () -> {
+                    node.setSendIntervalMillis(pollInterval.getSendIntervalMillis());
+                    node.setPollDelayMillis(pollInterval.getPeerDelayMillis());
+                })
                 .startSampling();
         if (!committer.isStorageAvailable()) {
             onAvailabilityChanged(false);

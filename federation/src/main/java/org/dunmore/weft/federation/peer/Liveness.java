@@ -189,9 +189,12 @@ final class Liveness {
             awaitsPong = false;
             pongDeadline = Scheduler.NEVER;
             if (!scheduler.hasStalledSince(lastPingMillis)) {
-                path.recordPong(lastHeardMillis - lastPingMillis, lastHeardMillis);
+                long roundTripMillis = lastHeardMillis - lastPingMillis;
+                long pollDelayMillis =
+                        Math.clamp(roundTripMillis - path.getMinRoundTripMillis(), 0, scheduler.getPollDelayMillis());
+                path.recordPong(roundTripMillis - pollDelayMillis, lastHeardMillis);
                 if (pongListener != null) {
-                    pongListener.accept(lastHeardMillis - lastPingMillis);
+                    pongListener.accept(roundTripMillis);
                 }
             }
         }

@@ -40,6 +40,7 @@ public final class Scheduler {
     private IntSupplier workerCount = () -> 0;
     private long timerCount;
     private long sendIntervalMillis;
+    private long pollDelayMillis;
     private long lastStallEndMillis = DISTANT_PAST;
     private long requestedSyncCount;
     private long completedSyncCount;
@@ -133,6 +134,15 @@ public final class Scheduler {
 
     public void setSendIntervalMillis(long millis) {
         sendIntervalMillis = millis;
+    }
+
+    /** Returns the part of a ping's round trip that it spends in sockets because the servers read them at an interval. */
+    public long getPollDelayMillis() {
+        return pollDelayMillis;
+    }
+
+    public void setPollDelayMillis(long millis) {
+        pollDelayMillis = millis;
     }
 
     public void emitEffect(Effect effect) {

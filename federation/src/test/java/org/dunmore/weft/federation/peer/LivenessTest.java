@@ -55,6 +55,22 @@ class LivenessTest implements TimeSource, Liveness.Listener {
         assertThat(liveness.isOverdue()).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 45, true", "20, 45, false", "20, 60, true"})
+    void pollDelayDoesNotCountAsAQueue(long pollDelayMillis, long pongMillis, boolean expectsQueue) {
+        Scheduler scheduler = new Scheduler(this, new SplittableRandom(1));
+        scheduler.setPollDelayMillis(pollDelayMillis);
+        PathEstimator path = new PathEstimator();
+        path.recordRoundTrip(6, false, now);
+        Liveness liveness = new Liveness(scheduler, path, new ResponseTimeout(path, 0, now), this);
+
+        liveness.recordSent(new Message.Ping());
+        now += pongMillis;
+        liveness.recordReceived(new Message.Pong(true), 2);
+
+        assertThat(path.isSaturated(now)).isEqualTo(expectsQueue);
+    }
+
     private long measureOverdueMillis(Message message, long stallMillis) {
         long startMillis = now;
         Scheduler scheduler = new Scheduler(this, new SplittableRandom(1));

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +25,7 @@ public final class LoadSampler {
     private final PollInterval interval;
     private final BooleanSupplier catchingUp;
     private final BooleanSupplier batching;
-    private final LongConsumer sendIntervalListener;
+    private final Runnable sampleListener;
 
     private record Sample(long timeNanos, long runNanos, long waitNanos) {}
 
@@ -35,12 +34,12 @@ public final class LoadSampler {
             PollInterval interval,
             BooleanSupplier catchingUp,
             BooleanSupplier batching,
-            LongConsumer sendIntervalListener) {
+            Runnable sampleListener) {
         this.eventLoop = eventLoop;
         this.interval = interval;
         this.catchingUp = catchingUp;
         this.batching = batching;
-        this.sendIntervalListener = sendIntervalListener;
+        this.sampleListener = sampleListener;
     }
 
     /** Samples until the event loop stops. Call it on that loop. */
@@ -66,7 +65,7 @@ public final class LoadSampler {
             boolean isCatchingUp = catchingUp.getAsBoolean();
             interval.setBatching(batching.getAsBoolean());
             interval.recordSample(runShare, (sample.waitNanos - previous.waitNanos) / periodNanos, isCatchingUp);
-            sendIntervalListener.accept(interval.getSendIntervalMillis());
+            sampleListener.run();
             if (runShare < IDLE_RUN_SHARE && !isCatchingUp && interval.getNanos() == 0) {
                 Sample idleSample = sample;
                 interval.runAfterPolls(IDLE_POLL_COUNT, () -> scheduleSample(idleSample));

@@ -83,6 +83,11 @@ public final class PollInterval {
         return nanos;
     }
 
+    /** Returns what batching adds to a round trip on average, if the peer is as busy as this server. */
+    public long getPeerDelayMillis() {
+        return isBatching ? TimeUnit.NANOSECONDS.toMillis(BATCHING_NANOS) : 0;
+    }
+
     /** Returns the interval for the sockets of clients, which is at most {@link #getNanos}. */
     long getClientNanos() {
         return clientNanos;

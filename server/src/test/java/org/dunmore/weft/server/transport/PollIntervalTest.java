@@ -110,7 +110,7 @@ class PollIntervalTest implements IoHandlerContext {
                 && !Files.readString(statisticsFile).startsWith("0 0 0"));
         EventLoop eventLoop = Sockets.createEventLoop(interval);
         try {
-            eventLoop.execute(new LoadSampler(eventLoop, interval, () -> true, () -> false, _ -> {})::startSampling);
+            eventLoop.execute(new LoadSampler(eventLoop, interval, () -> true, () -> false, () -> {})::startSampling);
             long nanos = 0;
             while (nanos == 0) {
                 nanos = eventLoop.submit(interval::getNanos).get();
