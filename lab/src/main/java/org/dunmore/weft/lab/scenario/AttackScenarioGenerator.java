@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.lab.hostile.Behavior;
-import org.dunmore.weft.lab.network.Link;
 
 /** Draws two sites on a satellite link, with one hostile server for each {@link Behavior}. */
 final class AttackScenarioGenerator extends FieldScenario {
@@ -21,8 +20,7 @@ final class AttackScenarioGenerator extends FieldScenario {
         List<Set<Integer>> sites =
                 List.of(addSite("west", random.nextInt(14, 25)), addSite("east", random.nextInt(14, 25)));
         putServerCount();
-        double mbit = RunReport.roundValue(drawLogUniform(random, 2, 8));
-        addLink(new Link("west", "east", random.nextInt(550, 750), mbit, RunReport.roundValue(random.nextDouble(0.5))));
+        double mbit = addSatelliteLink(2, 8, 0.5);
         List<Integer> candidates = new ArrayList<>(listServers(0, serverCount));
         Collections.shuffle(candidates, random);
         for (Behavior behavior : Behavior.values()) {

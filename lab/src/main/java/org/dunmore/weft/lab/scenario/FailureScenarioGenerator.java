@@ -5,7 +5,6 @@ import static org.dunmore.weft.lab.scenario.GeneratedNetwork.drawLogUniform;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.lab.cluster.IndexRanges;
-import org.dunmore.weft.lab.network.Link;
 
 /** Draws a heal in which the servers that wrote most of the gap die, and then each end of the largest transfer. */
 final class FailureScenarioGenerator extends FieldScenario {
@@ -18,8 +17,7 @@ final class FailureScenarioGenerator extends FieldScenario {
         List<Set<Integer>> sites =
                 List.of(addSite("west", random.nextInt(12, 31)), addSite("east", random.nextInt(10, 21)));
         putServerCount();
-        double mbit = RunReport.roundValue(drawLogUniform(random, 1, 4));
-        addLink(new Link("west", "east", random.nextInt(550, 750), mbit, RunReport.roundValue(random.nextDouble(1))));
+        double mbit = addSatelliteLink(1, 4, 1);
         addRoomClass("operations", random.nextInt(1, 4), serverCount, serverCount, 0.4);
         addRoomClass("team", 2 * serverCount, 2, 8, 0.6);
 

@@ -44,6 +44,18 @@ abstract class FieldScenario extends GeneratedScenario {
         GeneratedNetwork.putLink(source.withArrayProperty("links").addObject(), link);
     }
 
+    /** Joins the sites {@code west} and {@code east}, and returns the link's rate in Mbit/s. */
+    double addSatelliteLink(double minMbit, double maxMbit, double maxLossPercent) {
+        double mbit = RunReport.roundValue(GeneratedNetwork.drawLogUniform(random, minMbit, maxMbit));
+        addLink(new Link(
+                "west",
+                "east",
+                random.nextInt(550, 750),
+                mbit,
+                RunReport.roundValue(random.nextDouble(maxLossPercent))));
+        return mbit;
+    }
+
     void addUplink(String site, double downMbit, double upMbit) {
         source.withArrayProperty("uplinks")
                 .addObject()
