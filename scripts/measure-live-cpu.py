@@ -48,7 +48,8 @@ def main() -> None:
     costs = sorted(round(value / latencies["confirm"]["count"]) for value in micros)
     print(
         f"by server {costs}; confirm p99 {latencies['confirm']['p99']} ms; "
-        f"delivery p50 {latencies['delivery']['p50']} ms, p99 {latencies['delivery']['p99']} ms; mean {statistics.mean(costs):.0f} µs an event"
+        f"delivery p50 {latencies['delivery']['p50']} ms, p99 {latencies['delivery']['p99']} ms; "
+        f"mean {statistics.mean(costs):.0f} µs an event"
     )
 
 
