@@ -23,6 +23,7 @@ This change alone, on nine real servers with the six-hour backlog of `long-outag
 | Seed | Heal before, s | After |
 |---|---|---|
 | 21 | 447 | 389 |
+| 22 | 412 | 385 |
 
 ## Logs on the seeds
 

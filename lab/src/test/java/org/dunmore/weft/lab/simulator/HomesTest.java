@@ -10,6 +10,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -113,6 +114,28 @@ class HomesTest {
 
         assertDelivered();
         assertThat(homes.getStatus(origin).pendingDestinations()).isEmpty();
+    }
+
+    /** The home that a camp uses first passes a batch each second, so it never counts as stalled, and would need 150 s. */
+    @Test
+    void homeThatTricklesLosesItsTurn() {
+        startFederation(HUB_SIZE, _ -> {});
+        Set<SimulatedServer> slowedCamps = new HashSet<>();
+        homes.simulation.addFrameListener((source, target, frame) -> {
+            SimulatedServer camp = source.equals(origin) ? source : target;
+            if (homes.camps.contains(camp)
+                    && MessageCodec.decode(frame) instanceof Message.Mailbox(MailboxMessage.SignedBatch _)
+                    && slowedCamps.add(camp)) {
+                homes.simulation.getNetwork().addOneWayLink(List.of(source), List.of(target), 13_000, 700, 0);
+            }
+        });
+        sendMessages(150);
+
+        homes.runContact(origin, 110_000);
+        homes.runContact(destination, 110_000);
+
+        assertThat(slowedCamps).hasSize(2);
+        assertDelivered();
     }
 
     @ParameterizedTest

@@ -6,27 +6,31 @@ import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 
 /** Which servers hold the server logs. */
 class ReplicaSelectionTest {
+    /** Until then, a transfer of the directory brings only its first two records, as one over a full link does. */
+    private long directoryDelayEndMillis;
+
     @Test
     void logsOfServersThatStartTogetherDoNotCrowdTheSeeds() {
-        Simulation simulation = createSites(4, 20, 4_000_000);
+        Simulation simulation = createSites(4, 10, 4_000_000);
+        delayDirectory(simulation);
         for (SimulatedServer server : simulation.getServers()) {
-            server.setCpuCostFactor(3);
             server.start();
             new LogOwner(simulation, server).putRows(0, 1, "written at the first start");
-            simulation.runFor(10);
+            simulation.runFor(200);
         }
 
-        simulation.runFor(30_000);
+        simulation.runFor(120_000);
 
         for (SimulatedServer server : simulation.getServers()) {
             assertThat(server.getNode().getLogHost().getBytesByOwner()).hasSizeLessThanOrEqualTo(12);
             assertThat(new LogOwner(simulation, server).listHolders())
                     .hasSize(3)
-                    .anyMatch(holder -> holder.getIndex() / 20 != server.getIndex() / 20);
+                    .anyMatch(holder -> holder.getIndex() / 10 != server.getIndex() / 10);
         }
     }
 
@@ -53,21 +57,22 @@ class ReplicaSelectionTest {
         owner.awaitReplication(70_000);
     }
 
-    /** The directory takes longer over such links than the first answers, and one server that holds no log stays absent. */
+    /** The directory takes longer than the first answers, and one server that holds no log stays absent. */
     @Test
     void wipedSiteRegainsEveryAccountBeforeItAcceptsPasswords() {
-        Simulation simulation = createSites(4, 16, 300_000);
-        List<LogOwner> owners = writeRows(simulation, simulation.getServers().subList(48, 64));
-        simulation.getServers().subList(3, 48).stream()
+        Simulation simulation = createSites(4, 10, 1_000_000);
+        List<LogOwner> owners = writeRows(simulation, simulation.getServers().subList(30, 40));
+        simulation.getServers().subList(3, 30).reversed().stream()
                 .filter(server ->
                         server.getNode().getLogHost().getBytesByOwner().isEmpty())
                 .findFirst()
                 .orElseThrow()
                 .cutPower();
 
+        delayDirectory(simulation);
         wipeServers(owners);
 
-        for (int second = 0; second < 60; second++) {
+        for (int second = 0; second < 120; second++) {
             simulation.runFor(1000);
             assertThat(owners)
                     .allMatch(owner -> owner.getLog().mayLackPasswords()
@@ -114,6 +119,10 @@ class ReplicaSelectionTest {
                 () -> owners.stream().noneMatch(wiped -> wiped.readRows().isEmpty()), 60_000, () -> "a row is lost");
     }
 
+    private void delayDirectory(Simulation simulation) {
+        directoryDelayEndMillis = simulation.getNowMillis() + 15_000;
+    }
+
     /** Starts all servers, and replicates one row of each of {@code servers}. */
     private static List<LogOwner> writeRows(Simulation simulation, List<SimulatedServer> servers) {
         simulation.startServers();
@@ -135,7 +144,7 @@ class ReplicaSelectionTest {
     }
 
     /** Returns servers that have not started, at sites with a link between each two. */
-    private static Simulation createSites(int siteCount, int siteSize, int bitsPerSecond) {
+    private Simulation createSites(int siteCount, int siteSize, int bitsPerSecond) {
         Simulation simulation = new Simulation(1, siteCount * siteSize);
         List<SimulatedServer> servers = simulation.getServers();
         servers.forEach(server -> server.setSite("site-" + server.getIndex() / siteSize));
@@ -151,6 +160,12 @@ class ReplicaSelectionTest {
                                 0);
             }
         }
+        servers.forEach(server -> Fixture.rewriteMessages(
+                server,
+                message -> message instanceof Message.DirectoryRecords(List<byte[]> records)
+                                && simulation.getNowMillis() < directoryDelayEndMillis
+                        ? new Message.DirectoryRecords(records.stream().limit(2).toList())
+                        : message));
         simulation.enableServerLogs();
         return simulation;
     }
