@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The events that this host's honest servers confirmed, by origin and room. Thread-safe. */
 public final class SendLedger {
-    /** @param shownCount the length of the timeline of the origin's observer before a message's first request, else 0 */
+    /**
+     * An event that its origin confirmed.
+     *
+     * @param shownCount the length of the timeline of the origin's observer before a message's first request, else 0
+     */
     public record Confirmation(
             int room, int origin, EventId id, long sentMicros, long confirmedMicros, int shownCount) {}
 
