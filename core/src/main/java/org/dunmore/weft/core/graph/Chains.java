@@ -34,7 +34,7 @@ public final class Chains {
     private final KeyValueStore store;
     private final int roomNumber;
     private final List<Origin> origins = new ArrayList<>();
-    private final Map<ServerKey, Origin> originsByKey = new HashMap<>();
+    private final Map<ServerKey, Origin> originsByKey = new HashMap<>(0);
     private final PagedIntArray branchRecords;
     private final Int2ObjectLinkedOpenHashMap<Branch> tipsByPosition = new Int2ObjectLinkedOpenHashMap<>(0);
 

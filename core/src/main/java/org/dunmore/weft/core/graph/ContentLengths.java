@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.graph;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+
 /**
  * The mean content length of a room's latest events, from running totals. Reading their rows would load the room's open
  * segment, and the segments of thousands of rooms do not fit in the cache.
@@ -16,7 +18,7 @@ public final class ContentLengths {
     private final int initialLength;
 
     /** A ring with the value of {@link #totalBytes} at the start of each block. Only differences count, so it may overflow. */
-    private final int[] blockTotals = new int[BLOCK_COUNT];
+    private int[] blockTotals = IntArrays.EMPTY_ARRAY;
 
     private int totalBytes;
     private int initialMeanLength = -1;
@@ -33,7 +35,9 @@ public final class ContentLengths {
 
     void recordEvent(int position, int contentLength) {
         if (position % BLOCK_EVENT_COUNT == 0) {
-            blockTotals[position / BLOCK_EVENT_COUNT % BLOCK_COUNT] = totalBytes;
+            int index = position / BLOCK_EVENT_COUNT % BLOCK_COUNT;
+            blockTotals = IntArrays.grow(blockTotals, index + 1);
+            blockTotals[index] = totalBytes;
         }
         totalBytes += contentLength;
     }

@@ -22,7 +22,7 @@ final class ProvisionalSeals {
     private final Room room;
     private final ViewRegistry views;
     private final Predicate<String> localUserFilter;
-    private final Int2ObjectMap<Entry> entriesByEventIndex = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Entry> entriesByEventIndex = new Int2ObjectOpenHashMap<>(0);
     private RoomState state = RoomState.EMPTY;
     private int frontier = -1;
 

@@ -39,10 +39,10 @@ final class HealCheck {
     private final RelayPenalties penalties;
     private final ParentSelector selector;
     private final boolean metered;
-    private final Set<String> returnedNames = new HashSet<>();
+    private Set<String> returnedNames = Set.of();
 
     /** The former targets that failed, or announced nothing. */
-    private final Set<Peer> rejectedTargets = new HashSet<>();
+    private Set<Peer> rejectedTargets = Set.of();
 
     private Map<Peer, PresenceMap.Absence> absences = Map.of();
     private long startMillis = Scheduler.DISTANT_PAST;
@@ -150,8 +150,8 @@ final class HealCheck {
             startMillis = now;
             lengthBeforeHeal = olderSample.length;
             wroteDuringSplit = false;
-            returnedNames.clear();
-            rejectedTargets.clear();
+            returnedNames = new HashSet<>();
+            rejectedTargets = new HashSet<>();
             target = null;
         }
         returnedNames.add(member.getName());

@@ -27,7 +27,7 @@ public final class MemberRanking {
     private static final int FAN_OUT = 4;
 
     private final List<Peer> rankedMembers;
-    private final Map<Peer, Integer> indexes = new HashMap<>();
+    private final Map<Peer, Integer> indexes = new HashMap<>(0);
     private final Set<Peer> campMembers;
     private final int ownIndex;
 

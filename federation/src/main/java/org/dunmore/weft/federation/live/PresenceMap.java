@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.live;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +57,7 @@ final class PresenceMap {
 
     /** Passes on changed reports, and returns when to call again. */
     long updateReports(long now) {
-        Map<RoomLink, Set<Integer>> currentReports = new LinkedHashMap<>();
+        Map<RoomLink, Set<Integer>> currentReports = new LinkedHashMap<>(0);
         for (RoomLink link : replica.getActiveLinks()) {
             if (link.getState().isEager() && replica.isMember(link.getPeer().getName())) {
                 currentReports.put(
@@ -96,7 +97,7 @@ final class PresenceMap {
             }
         }
 
-        absences = currentAbsences;
+        absences = currentAbsences.isEmpty() ? Map.of() : currentAbsences;
     }
 
     private Set<Integer> collectPresence(@Nullable RoomLink excludedLink) {
@@ -106,7 +107,7 @@ final class PresenceMap {
                 reported.addAll(report);
             }
         });
-        Set<Integer> present = new HashSet<>(List.of(ownHash));
+        Set<Integer> present = new IntOpenHashSet(new int[] {ownHash});
         members.stream().map(PresenceMap::getHash).filter(reported::contains).forEach(present::add);
         return present;
     }

@@ -44,7 +44,7 @@ final class SiteContacts {
      */
     boolean updateContacts(List<List<Peer>> sites, int siteRank, Room room, boolean largeGapPending, long now) {
         Map<Peer, Contact> formerContacts = contacts;
-        contacts = new HashMap<>();
+        contacts = sites.isEmpty() ? Map.of() : new HashMap<>();
         if (sites.size() > MAX_SITE_COUNT) {
             return false;
         }

@@ -20,7 +20,7 @@ final class AnnouncedTips {
     private static final long STORE_LOOKUP_INTERVAL_MILLIS = 10_000;
 
     private final Room room;
-    private final ArrayDeque<EventId> awaitedTips = new ArrayDeque<>();
+    private final ArrayDeque<EventId> awaitedTips = new ArrayDeque<>(0);
     private long awaitedSinceMillis;
     private List<EventId> newerTips = List.of();
     private List<EventId> newerOffer = List.of();

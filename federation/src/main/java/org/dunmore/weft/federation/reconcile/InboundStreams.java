@@ -19,7 +19,7 @@ final class InboundStreams {
     private final FetchScheduler fetchScheduler;
     private final SiteMap sites;
     private final SharedResources shared;
-    private final Set<InboundStream> streams = new LinkedHashSet<>();
+    private final Set<InboundStream> streams = new LinkedHashSet<>(0);
 
     InboundStreams(
             LocalRoom local,

@@ -128,7 +128,8 @@ public final class LinkState {
     }
 
     void recordPresence(Collection<Integer> memberHashes) {
-        receivedPresence = new HashSet<>(memberHashes);
+        receivedPresence = HashSet.newHashSet(memberHashes.size());
+        receivedPresence.addAll(memberHashes);
     }
 
     /** Returns the length that the peer expects its log to reach, or 0 if it reports no backlog. */

@@ -28,7 +28,7 @@ final class OutboundStreams {
     private final PackCompactor compactor;
     private final AppendRate appendRate;
     private final Predicate<Peer> isParent;
-    private final Map<OutboundStream, Peer> streams = new LinkedHashMap<>();
+    private final Map<OutboundStream, Peer> streams = new LinkedHashMap<>(0);
     private final Alarm batchAlarm;
 
     /** The events before this position wait for no batch. */

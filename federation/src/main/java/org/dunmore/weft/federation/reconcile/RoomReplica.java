@@ -59,10 +59,10 @@ public final class RoomReplica {
     private final SendLimit sendLimit;
     private final RoomFetcher fetcher;
     private final Dissemination dissemination;
-    private final Map<Peer, RoomLink> links = new LinkedHashMap<>();
+    private final Map<Peer, RoomLink> links = new LinkedHashMap<>(0);
 
     /** The links that were not passive at their last update, or have had a message since. */
-    private final Set<RoomLink> activeLinks = new LinkedHashSet<>();
+    private final Set<RoomLink> activeLinks = new LinkedHashSet<>(0);
 
     private final LocalRoom local;
     private final UpdateTimer timer;

@@ -22,7 +22,7 @@ final class SendLimit {
     /** The first own event that no sync has been requested for, or -1; then the first of each requested sync. */
     private int unsyncedPosition = -1;
 
-    private final ArrayDeque<Integer> syncingPositions = new ArrayDeque<>();
+    private final ArrayDeque<Integer> syncingPositions = new ArrayDeque<>(0);
 
     /** The room's tips when the last completed sync was requested, and when it completed. */
     private List<EventId> syncedTips = List.of();
