@@ -59,7 +59,7 @@ public final class MegolmContent {
     /** Returns the time in a {@code ciphertext} from {@link #createContent}. */
     static long readScheduledMicros(String ciphertext) {
         ByteBuffer prefix = ByteBuffer.wrap(Base64.getDecoder().decode(ciphertext.substring(0, TIME_PREFIX_LENGTH)));
-        return prefix.getLong() ^ prefix.getLong();
+        return prefix.getLong(0) ^ prefix.getLong(Long.BYTES);
     }
 
     private static byte[] drawBytes(RandomGenerator random, int byteCount) {
