@@ -42,6 +42,8 @@ In these runs each batch crossed each camp's link once. One earlier metered run 
 With 48 camps that each wrote to all others, and came online for 30 s in four groups, all 2,256 batches had arrived after two rounds. The camps uploaded 2,256 and downloaded 2,333, the hub stored 3.3 copies of each, and no server was throttled (one run).
 About 3 s of each contact pass before the first batch: a probe, TLS, `Hello` and the offer. A metered camp dials more rarely. Offering the batches with the request would save a round trip.
 
+On three real servers on loopback, a message was sent while its destination was cut off, and the origin was killed or cut off before the heal. It arrived with the new release everywhere, and with the hub or the destination on 0.5.0. It did not arrive in 50 s with the origin on 0.5.0. The same-site path that loopback takes has no grace period, so these runs say nothing about times.
+
 ## Not built
 
 - The origin still dials the destination, and still fans out to the servers of shared rooms. Those are the paths when homes collude, or when only a member bridges a split. So a contact still costs a dial for each peer.

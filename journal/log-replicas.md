@@ -59,6 +59,8 @@ Servers with their rows and with working passwords, one run each:
 | All changes but the early dials | 3 | 25 | 33 |
 | All changes | 27 | 39 | 40 |
 
+On ten real servers on loopback, a site of four was wiped while one unrelated server was down. With 0.5.0, all four still answered a login with 503 after 60 s. Now each accepted it 0.7 s after the start (one run each).
+
 **The cost of the third change.** A replica at another site may have been replaced while it was unreachable, and not have been contacted since. If the whole site is then lost, its old passwords work until the substitute answers, which ends the logins made with them.
 Its old logins already worked in that time ([why](outdated-replica-credentials.md)). Waiting for every server closes that window, but in a federation with camps that wait does not end.
 
