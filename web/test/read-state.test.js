@@ -304,3 +304,19 @@ test("a message that a search result opens in the middle of a backlog is read", 
   await waitUntil("the result is read", async () => (await writer.fetchReaderCounts(roomId))[20] === 1);
   assert.deepEqual((await writer.fetchReaderCounts(roomId)).slice(0, 12), Array(12).fill(0));
 });
+
+test("progress through a backlog outlasts a reload", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Progress", reader);
+  await writer.sendNumbered(roomId, "order", 45);
+  const page = await pages.openRoom(reader, "Progress");
+  await page.getByText("↑ 45 unread messages").click();
+  await waitUntil("the first message is read", async () => (await writer.fetchReaderCounts(roomId))[0] === 1);
+  const seenCount = (await writer.fetchReaderCounts(roomId)).indexOf(0);
+  await waitForBadge(page, "45");
+
+  await page.reload();
+
+  await waitForBadge(page, String(45 - seenCount));
+  assert.equal((await writer.fetchReaderCounts(roomId)).indexOf(0), seenCount);
+});

@@ -29,6 +29,9 @@ export class SeenMessages {
   #progressByEventId = new Map();
   /** @type {Map<string, number>} when each unreported event was seen, by `performance.now()`, oldest first */
   #seenMillisByEventId = new Map();
+  #hasBeenOpened = false;
+  /** Whether the server is to move the receipt over the first unread messages, as far as they were seen. */
+  #advancesReceipt = false;
   #task = new Task(REPORT_DELAY_MILLIS);
   #room;
 
@@ -43,6 +46,8 @@ export class SeenMessages {
    * @param {Map<string, ContentBounds>} boundsByEventId
    */
   recordViewport(visibleEvents, boundsByEventId) {
+    if (!this.#hasBeenOpened) this.saveProgress();
+    this.#hasBeenOpened = true;
     this.#boundsByEventId = boundsByEventId;
     return visibleEvents.filter((event) => this.#recordEvent(event));
   }
@@ -66,6 +71,14 @@ export class SeenMessages {
     return (this.#progressByEventId.get(eventId)?.hasStart ? bounds?.end : bounds?.start) === "above";
   }
 
+  /**
+   * Lowers the unread count by the progress through a backlog. That moves the "new messages" line, so it happens only
+   * when the room is closed, or first opened after a reload.
+   */
+  saveProgress() {
+    this.#advancesReceipt = this.#room.section === "join" && this.#room.unread.count > 0;
+  }
+
   /** @param {MatrixEvent[]} events which a public receipt covers */
   cancelReports(events) {
     for (const event of events) this.#seenMillisByEventId.delete(event.event_id);
@@ -73,13 +86,15 @@ export class SeenMessages {
 
   sendPendingReports() {
     const [oldestMillis = Infinity] = this.#seenMillisByEventId.values();
-    if (performance.now() - oldestMillis < REPORT_DELAY_MILLIS) return;
+    if (performance.now() - oldestMillis < REPORT_DELAY_MILLIS && !this.#advancesReceipt) return;
     this.#task.startIfDue(async () => {
       const eventIds = [...this.#seenMillisByEventId.keys()].slice(0, MAX_REPORT_COUNT);
       const path = encodePath`/_weft/client/v1/rooms/${this.#room.id}/seen`;
-      await callApi("POST", path, { event_ids: eventIds }).catch((error) => {
+      const advancesReceipt = this.#advancesReceipt && eventIds.length === this.#seenMillisByEventId.size;
+      await callApi("POST", path, { event_ids: eventIds, advances_receipt: advancesReceipt }).catch((error) => {
         if (requireApiError(error).isTemporary()) throw error;
       });
+      this.#advancesReceipt &&= !advancesReceipt;
       for (const eventId of eventIds) this.#seenMillisByEventId.delete(eventId);
     });
   }

@@ -105,6 +105,7 @@ class Store {
     const previousRoom = this.getOpenRoom();
     if (previousRoom && previousRoom.id !== roomId) {
       previousRoom.unread.resetDivider();
+      previousRoom.seen.saveProgress();
       previousRoom.network.status = undefined;
     }
     this.markedEventId = "";

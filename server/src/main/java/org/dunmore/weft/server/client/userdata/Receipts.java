@@ -316,6 +316,11 @@ public final class Receipts {
         return Response.EMPTY_OBJECT;
     }
 
+    /** Marks {@code event} and all earlier arrivals as read. */
+    void movePublicReceipt(Room room, String userId, StoredEvent event) {
+        moveMarker(room, userId, PUBLIC_TYPE, event, null, true);
+    }
+
     /** With {@code isArrivalOrder}, a receipt covers no event that arrived after {@code event}. */
     private void moveMarker(
             Room room,
