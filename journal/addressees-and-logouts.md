@@ -11,7 +11,7 @@ The outbox now stores the addressees with the message, and encrypts for those wh
 | The server's members at a stored sync token | A second list of members for each message, and the page keeps no token across a reload |
 | The page's members and the end of its sync; the server's list if that is requested within 2 s | Chosen. It adds no request to a message. An open encrypted room loads its members once |
 
-A message that waits for one member's keys would then have blocked every later message to the guest, so one with further addressees passes it. In an unencrypted room a guest still reads whatever reaches the server after their invite.
+A message that waits for one member's keys would then have blocked every later message to the guest, so one with further addressees passes it. A restore reuses arrival indexes, so a guest who is invited just after one can count as an addressee of a message that waited across it. In an unencrypted room a guest still reads whatever reaches the server after their invite.
 
 ## A logout without a connection
 

@@ -18,6 +18,9 @@ The omissions needed a fact that a prefix cannot hold. Only the last option was 
 A run is two event IDs, and covers what lies causally between them. That set is the same on every server and never grows, so the record is read in its signed form: it is not converted to positions, and has no second copy that could disagree.
 The client sends exact IDs, so it need not know which events lie between two rows. The server joins two only if no other user's message is between them in its log.
 
+**Progress through a backlog** was lost at a reload, because the page sent no receipt for a list that it had loaded only in part: an unlisted message may have arrived earlier. The server knows, so it moves the receipt over the seen prefix on request.
+Doing so with each report would move the "new messages" line while the user reads, so the page asks only when a room is closed or first opened.
+
 **Cost.** About 170 bytes between servers for a record with one run, and 64 for each further run (computed, not measured). A user who reads a room in order causes none.
 
 **Limits.** The ninth run replaces the oldest, whose messages lose that reader unless a receipt covers them. A run ends wherever two messages are concurrent. Results in the search list do not count until they are opened.

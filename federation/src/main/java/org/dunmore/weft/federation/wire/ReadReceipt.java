@@ -44,7 +44,7 @@ public record ReadReceipt(String subject, int generation, long version, List<Rea
 
     public static ReadReceipt read(ByteReader in) {
         return new ReadReceipt(
-                in.readString(SEEN_PREFIX.length() + Identifiers.MAX_BYTES, "subject length"),
+                in.readString(Identifiers.MAX_BYTES, "subject length"),
                 in.readVarint(),
                 in.readVarlong(),
                 in.readList(

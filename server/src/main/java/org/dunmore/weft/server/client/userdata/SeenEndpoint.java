@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.receipt.ReceiptGate;
@@ -46,7 +47,8 @@ final class SeenEndpoint {
         JsonFields body = JsonFields.parseBody(request);
         List<EventId> eventIds = parseEventIds(body);
         boolean advancesReceipt = body.getBoolean("advances_receipt", false);
-        if (ReceiptGate.namesReaders(room)) {
+        // Every release refuses a bundle or a frame with a longer subject.
+        if (ReceiptGate.namesReaders(room) && ReadReceipt.getSeenSubject(userId).length() <= Identifiers.MAX_BYTES) {
             addEvents(room, userId, eventIds);
             if (advancesReceipt) {
                 advanceReceipt(room, userId);
