@@ -370,6 +370,7 @@ public final class JoinFetcher {
                                     : DIRECTORY_TIMEOUT_MILLIS)) {
                 peers.requestDirectory();
                 peers.requestDigests();
+                candidateServers.stream().limit(MAX_CANDIDATES).forEach(peers::requestDescriptor);
                 context.scheduler().scheduleAction(now + POLL_MILLIS, this::startJoin);
             } else {
                 duplicates = requireNonNull(joinsByRoom.get(roomId)).stream()
@@ -445,6 +446,7 @@ public final class JoinFetcher {
                 refusingPeers.remove(candidates.element());
                 awaitConnection(candidates.remove(), context.scheduler().getNow());
             } else if (mayRetry() || awaitsDescriptor()) {
+                unknownServers.forEach(peers::requestDescriptor);
                 unreachedPeers.forEach(peer -> peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED));
                 unreachedPeers.stream().filter(Peer::isConnected).findFirst().ifPresent(candidates::add);
                 context.scheduler().scheduleAction(context.scheduler().getNow() + POLL_MILLIS, this::tryNextCandidate);

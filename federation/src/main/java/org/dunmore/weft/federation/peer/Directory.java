@@ -133,6 +133,11 @@ public final class Directory {
         return records.size();
     }
 
+    byte @Nullable [] findDescriptorRecord(String name) {
+        Entry entry = descriptorEntries.get(name);
+        return entry == null ? null : records.get(entry.hash);
+    }
+
     /** Returns every encoded descriptor and revocation. */
     public List<byte[]> listRecords() {
         return List.copyOf(records.values());

@@ -79,6 +79,7 @@ public final class PeerManager {
     private final ConnectionAdmission admission;
     private final DuplicateKeys duplicateKeys;
     private final DirectoryGossip gossip;
+    private final DescriptorQueries descriptorQueries;
     private final Heartbeats heartbeats;
     private final Dialer dialer;
     private final UplinkMonitor uplink;
@@ -111,6 +112,7 @@ public final class PeerManager {
         admission = new ConnectionAdmission(context, directory);
         duplicateKeys = new DuplicateKeys(context);
         gossip = new DirectoryGossip(context, directory, connections.values(), this::isSeed);
+        descriptorQueries = new DescriptorQueries(scheduler, directory, connections.values(), this::isSeed);
         heartbeats = new Heartbeats(context, sites, connections.values());
         uplink = new UplinkMonitor(directory.getPeers(), listener::getLastBulkMillis);
         planner = new ConnectionPlanner(
@@ -328,6 +330,7 @@ public final class PeerManager {
                 case Hello hello -> handleHello(connection, hello);
                 case DirectoryDigest digest -> gossip.handleDigest(connection, digest);
                 case DirectorySummary summary -> gossip.handleSummary(connection, summary);
+                case Message.DescriptorQuery query -> descriptorQueries.handleQuery(connection, query);
                 case DirectoryRecords records -> directory.handleRecords(connection, records);
                 default -> listener.onMessage(connection, message);
             };
@@ -413,6 +416,11 @@ public final class PeerManager {
     /** Returns whether a dial of a seed's address has reached {@code peer}. */
     public boolean isSeed(Peer peer) {
         return seeds.isSeed(peer);
+    }
+
+    /** See {@link DescriptorQueries#requestDescriptor}. */
+    public void requestDescriptor(String serverName) {
+        descriptorQueries.requestDescriptor(serverName);
     }
 
     private void addConnection(long connectionId, ServerCertificate certificate, boolean outbound) {

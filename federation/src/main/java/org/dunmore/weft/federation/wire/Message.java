@@ -103,6 +103,9 @@ public sealed interface Message {
         public static final int BUCKET_COUNT = 16;
     }
 
+    /** Asks for one descriptor, which is sent in {@link DirectoryRecords} if it is known. Needs {@link DirectoryDigest#BUCKETS_FEATURE}. */
+    record DescriptorQuery(String serverName) implements Message {}
+
     /** Encoded descriptors and revocations. */
     record DirectoryRecords(List<byte[]> records) implements Message {
         public static final int MAX_RECORDS = 128;

@@ -94,6 +94,7 @@ public final class MessageCodec {
                     out.writeBoolean(true);
                 }
             }
+            case Message.DescriptorQuery m -> out.writeByte(119).writeString(m.serverName());
             case DirectoryRecords m -> out.writeByte(5).writeList(m.records(), (bytes, w) -> w.writeSizedBytes(bytes));
             case PackChunk m ->
                 out.writeByte(6)
@@ -253,6 +254,7 @@ public final class MessageCodec {
                         DirectoryRecords.MAX_RECORDS,
                         "record count",
                         r -> r.readSizedBytes(DirectoryRecords.MAX_RECORD_BYTES, "record length")));
+            case 119 -> new Message.DescriptorQuery(in.readString(Identifiers.MAX_BYTES, "server name"));
             case 6 ->
                 new PackChunk(
                         in.readVarint(),

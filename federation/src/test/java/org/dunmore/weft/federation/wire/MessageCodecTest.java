@@ -78,6 +78,7 @@ class MessageCodecTest {
             new DirectorySummary(List.of(1L), false, 2),
             new DirectoryDigest(-5, 400, Collections.nCopies(DirectoryDigest.BUCKET_COUNT, -7)),
             new DirectoryRecords(List.of(bytes)),
+            new Message.DescriptorQuery("a.example"),
             new Message.RoomDigests(
                     random.ints(Message.RoomDigests.BUCKET_COUNT).boxed().toList()),
             new PackChunk(1, 2, 40, 8, bytes),

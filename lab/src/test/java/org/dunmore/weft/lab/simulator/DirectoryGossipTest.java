@@ -266,6 +266,26 @@ class DirectoryGossipTest {
         assertThat(newServer.isJoined(roomId)).isTrue();
     }
 
+    /** The directory takes 21 s at 16 kbit/s, and has the descriptor of the room's server at its end. */
+    @Test
+    void joinDoesNotWaitForTheWholeDirectory() {
+        Simulation simulation = new Simulation(1, CROWDED_SERVER_COUNT);
+        SimulatedServer newServer = simulation.getServers().getLast();
+        List<SimulatedServer> others = simulation.getServers().subList(0, newServer.getIndex());
+        simulation.getNetwork().addLink(others, List.of(newServer), 16_000, 200, 0);
+        newServer.setSeeds(others.subList(0, 1));
+        others.subList(0, others.size() - 1).forEach(SimulatedServer::start);
+        simulation.runFor(3000);
+        others.getLast().start();
+        RoomId roomId = simulation.createRoom(List.of(others.getLast()));
+        simulation.runFor(3000);
+        newServer.start();
+
+        simulation.awaitResult(simulation.getUser(newServer.getIndex()).joinRoom(roomId, others.getLast()));
+
+        assertThat(newServer.getNode().getDirectory().countRecords()).isLessThan(CROWDED_SERVER_COUNT * 3 / 4);
+    }
+
     /** The seed pauses for longer than a join waits for a directory that is not arriving, and does not hold the room. */
     @Test
     void joinAsksANamedServerWhoseDescriptorArrivesLate() {
