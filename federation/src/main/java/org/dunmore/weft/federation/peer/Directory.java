@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -352,7 +353,9 @@ public final class Directory {
                 .filter(peer -> !peer.getSiteLabel().isEmpty() || (peer.isShared() && peer.isOverWan()))
                 .sorted(Comparator.comparingInt(
                                 (Peer peer) -> Math.abs(peer.getDistanceClass() - newPeer.getDistanceClass()))
-                        .thenComparing(peer -> !peer.sharesSiteWith(newPeer)))
+                        .thenComparing(peer -> !peer.sharesSiteWith(newPeer))
+                        // Each new server gets other neighbors, or the same few would take all handshakes.
+                        .thenComparingLong(peer -> HashCommon.murmurHash3(peer.getNameHash() - newPeer.getNameHash())))
                 .limit(NEIGHBOR_COUNT)
                 .toList();
     }
