@@ -30,6 +30,11 @@ The rest is one copy of 375 kB for each server from three seeds. Reports cost an
 **Overloaded seeds.** If handshakes took a seed 20 s, each server timed out, and its next handshake added to the backlog. The earlier guess was that a seed must admit fewer at a time.
 It was enough that a server without the directory waits 45 s for its seeds. It has no room that a dead connection could delay.
 
+**A mistake.** Every new server was told of the same [neighbors](#joins-over-a-thin-link), which then timed out as the seeds had: 100 servers with 1/200 of a core took 64 to 75 s (4 seeds). With other neighbors for each they take 37 to 38 s (6 seeds).
+
+**Single descriptors.** The slowest joins of 500 new servers waited for the directory. Asking a seed for the one descriptor shortened all 7,700 joins from 28 and 37 s to 23 and 24 s, and their p99 from 20 to 13 s (two seeds, `--cpu-cost 24`).
+The last directories then complete at 30 and 33 s.
+
 ## Refusals
 
 **Wrong guess: a loop of `Link` and `UnknownRoom`, or tree churn.** Simulations of 160 to 400 servers showed no refusal. A shadow limit that applied a WAN's weights to every connection was exceeded 59 times among 200 servers, always by two
@@ -72,6 +77,7 @@ because every new member changes the room's tree. A real server's profile is fla
 | Also, the source names neighbors first (6 seeds) | 46 to 63 | 1 in all |
 | Also, no descriptors back to far seeds, and retries of a source that has responded (12 seeds) | 41 to 56; once 92 | 0 |
 | The same seeds after the change of pacing, and other changes | 46 to 56; once 61 | 1 in all, with a retryable error |
+| Single descriptors, and other neighbors for each (8 seeds) | 43 to 55 | 0 |
 
 What remains is 40 copies of the history, because the joins begin before a neighbor has it.
 
