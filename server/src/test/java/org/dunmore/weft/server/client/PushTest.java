@@ -268,6 +268,27 @@ class PushTest {
     }
 
     @Test
+    void gapThatEndsWithNoticesGivesItsKeywordAndItsLastMessage() throws InterruptedException {
+        bo.put(RULES + "content/cholera", "{'pattern':'cholera'," + HIGHLIGHT + "}")
+                .assertOk();
+        User cy = remoteServer.registerUser("cy");
+        remoteServer.pullFrom(server, roomId);
+        cy.joinRoom(roomId).assertOk();
+        String keywordId = cy.sendText(roomId, "a Cholera case").getString("event_id");
+        String lastId = cy.sendText(roomId, "text").getString("event_id");
+        for (int index = 0; index < 2500; index++) {
+            cy.put("/rooms/" + roomId + "/send/m.room.message/n" + index, "{'msgtype':'m.notice','body':'cholera'}")
+                    .assertOk();
+        }
+
+        server.pullFrom(remoteServer, roomId);
+
+        assertThat(takeAcceptedId()).isEqualTo(keywordId);
+        ApiFixture.runOnLoop(() -> server.nowMillis += 3000);
+        assertThat(takeAcceptedId()).isEqualTo(lastId);
+    }
+
+    @Test
     void liveMentionOvertakesTheScanOfAGapAndIsSentOnce() throws InterruptedException {
         User cy = remoteServer.registerUser("cy");
         remoteServer.pullFrom(server, roomId);
