@@ -23,6 +23,7 @@ import org.dunmore.weft.server.client.push.PushEvent;
 import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.push.RoomRules;
 import org.dunmore.weft.server.client.render.ReadMarker;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
@@ -94,6 +95,24 @@ class UnreadCountPropertyTest extends TwoServerRoom {
                 assertThat(readCounts(client.lastRoom)).as("step %d", step).isEqualTo(scanLog());
             }
         }
+    }
+
+    @Test
+    void receiptForAThreadThatNoSegmentListsLowersTheCount() {
+        IntStream.range(0, 2 * ThreadCounts.MAX_LISTED_THREADS)
+                .forEach(_ -> rootIds.add(creator.sendText(room, "root")));
+        EventId firstRootId = rootIds.getFirst();
+        for (EventId rootId : rootIds) {
+            rootIdsByReplyId.put(sendContent(creator, "m.room.message", formatRelation("m.thread", rootId)), rootId);
+        }
+        SyncClient client = new SyncClient(alice, room, FILTER);
+        Room stored = west.getRoom(room);
+
+        west.userData.addReceipt(west.api.getView(stored), stored.findPosition(firstRootId), stored.getLength() - 1);
+        west.api.handleReceipt(stored);
+        client.catchUp();
+
+        assertThat(readCounts(client.lastRoom)).isEqualTo(scanLog());
     }
 
     private void applyRandomChange() {
@@ -175,7 +194,8 @@ class UnreadCountPropertyTest extends TwoServerRoom {
         int threadRoot = switch (random.nextInt(6)) {
             case 0 -> ReadMarker.UNTHREADED;
             case 1, 2 -> ReadMarker.MAIN_TIMELINE;
-            default -> stored.findPosition(rootIds.get(rootIds.size() - 1 - random.nextInt(5)));
+            case 3 -> stored.findPosition(rootIds.get(rootIds.size() - 1 - random.nextInt(5)));
+            default -> stored.findPosition(pickElement(rootIds));
         };
         int distance = random.nextInt(random.nextBoolean() ? 3 : stored.getLength());
         west.userData.addReceipt(west.api.getView(stored), threadRoot, stored.getLength() - 1 - distance);
