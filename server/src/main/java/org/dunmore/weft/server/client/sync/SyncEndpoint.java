@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.render.RenderCache;
@@ -203,6 +204,14 @@ final class SyncEndpoint {
                 queueBulkTask();
             }
             batcher.addCheck(batchedCheck, previousResponseMillis);
+        }
+
+        @Override
+        public boolean awaitsBulkTurn(Room room) {
+            RoomProgress progress =
+                    bulkTask == null ? null : token.pendingRooms().get(room.getNumber());
+            RoomCursor cursor = progress == null ? null : progress.cursor();
+            return cursor != null && room.getLength() - cursor.position() > MAX_LIVE_BACKLOG;
         }
 
         /** Returns whether a room has changed, and the request should wait for further changes. */

@@ -395,7 +395,7 @@ final class SyncRegistry {
     }
 
     private void wakeSubscribers(Room room) {
-        subscribersByRoomNumber.getOrDefault(room.getNumber(), Set.of()).forEach(SyncUser::wakeWaiters);
+        subscribersByRoomNumber.getOrDefault(room.getNumber(), Set.of()).forEach(user -> user.handleRoomChange(room));
     }
 
     /** Wakes the room's members, and later the users whose membership the new events changed. */

@@ -26,6 +26,9 @@ final class SyncUser {
 
         /** Schedules a check for updates. It must not run that check at once. */
         void scheduleCheck();
+
+        /** Returns whether a queued bulk task will read {@code room}, and no earlier check would. */
+        boolean awaitsBulkTurn(Room room);
     }
 
     private static final int WAKE_DELAY_MILLIS = 1000;
@@ -102,6 +105,16 @@ final class SyncUser {
         wakeCount++;
         while (!waiters.isEmpty()) {
             waiters.removeLast().scheduleCheck();
+        }
+    }
+
+    /** Like {@link #wakeWaiters}, for a change of {@code room}. Each pack of a gap would otherwise cost every reader a check. */
+    void handleRoomChange(Room room) {
+        wakeCount++;
+        for (int index = waiters.size() - 1; index >= 0; index--) {
+            if (!waiters.get(index).awaitsBulkTurn(room)) {
+                waiters.remove(index).scheduleCheck();
+            }
         }
     }
 
