@@ -120,6 +120,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [first-sync-after-a-gap](first-sync-after-a-gap.md): The first `/sync` after millions of events.
 - [slow-disks](slow-disks.md): Confirmations go before uploads and purges.
 - [remote-waits](remote-waits.md): A dead server or a slow link refuses no other request.
+- [unread-segments](unread-segments.md): No response waits for an unread count.
 - [unread-counts-and-windows](unread-counts-and-windows.md): Exact unread counts from bitmaps.
 - [change-feed](change-feed.md): Listeners outside the write batch, with durable cursors.
 - [sliding-sync](sliding-sync.md): Sliding sync on the engine of `/sync`.

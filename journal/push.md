@@ -30,4 +30,4 @@ The first version did that for every backlog of over 64 events. It then sent a g
 In a heal of 200,000 events over loopback, at a load average of 40 to 70, the slowest live mention took 1.13 and 0.82 s before, and 0.28, 0.25 and 0.78 s after. That heal lasts only a second.
 The long wait on a slow link was not measured, because the kernel lacked the queueing discipline that I tried; `PushTest` stops the clock in a catch-up instead.
 
-The effect of pushers on the time of a heal has not been measured.
+[unread-segments.md](unread-segments.md) has the later evaluation of rules on sets, and a heal with 1,000 pushers.

@@ -23,7 +23,7 @@ The mirror's slices are skipped until 10 s after a catch-up, which needs the ban
 
 ## What remains
 
-- **A purge misses 1 s.** The likely cause, which was not traced, is that RocksDB's `bytes_per_sync` leaves the last MiB of each file to its final sync. Direct I/O would avoid that, but the mirror would then read each file from the disk. A purge that rewrites only what holds erased data would make it rare.
+- **A purge misses 1 s.** A second run took 1.7 s, and `strace` showed two causes. RocksDB's `bytes_per_sync` leaves the last MiB of each file to its final sync, which takes 0.5 s. Direct I/O would avoid that, but the mirror would then read each file from the disk. And one sync of the log took 1.1 s by itself, probably for earlier writes that nobody had waited for. A purge that rewrites only what holds erased data would make it rare.
 - **A heal delays a confirmation by 4.7 s**, as before. A commit holds up to 4 MiB of imported events, and a confirmation waits for up to three. The import of gaps should pause while more than about 100 ms of writes are pending.
 
 ## Bytes written for a live event

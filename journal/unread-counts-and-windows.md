@@ -7,6 +7,8 @@ skips 200,000 events needs their count, and the redactions among them, without r
 
 ## Counts
 
+[unread-segments.md](unread-segments.md) has since replaced how a user's count uses these blocks.
+
 The rejected options were not built.
 
 | Option | Verdict |

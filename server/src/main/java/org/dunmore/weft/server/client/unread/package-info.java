@@ -1,5 +1,5 @@
 /**
- * Unread counts (docs/spec/history.md, journal/unread-counts-and-windows.md).
+ * Unread counts (docs/spec/history.md, journal/unread-segments.md).
  *
  * <p>{@link MessageIndex} reads each event once for all users, into {@link MessageBlock}s. An {@link UnreadCount} holds one
  * user's {@link Segments} of a room's log. A change marks the segments that it can affect as stale, and {@link
