@@ -17,7 +17,7 @@ that its peers had, and charged those copies to them.
 | A turn as long as the last wait, up to 500 ms | 42; 47 with server logs and reports | 42 | 596 | 0 |
 | Also buckets, pushed descriptors, paced gossip and no lasting links to seeds | 43 | 27 | 18 | 0 |
 
-The rest is one copy of 375 kB for each server from three seeds. Reports cost another 290 kB for each server, which is one copy too.
+With all changes below, `scenarios/scale/start-1000.json` takes 46 s, and its seeds end with 17 connections. The rest is one copy of 375 kB for each server from three seeds. Reports cost another 290 kB for each server, which is one copy too.
 
 **Summaries.** A difference of one record cost 8 kB in each direction, on every connection. With 64 bucket digests it costs about 400 bytes, and one more round trip.
 
@@ -77,7 +77,7 @@ because every new member changes the room's tree. A real server's profile is fla
 | Also, the source names neighbors first (6 seeds) | 46 to 63 | 1 in all |
 | Also, no descriptors back to far seeds, and retries of a source that has responded (12 seeds) | 41 to 56; once 92 | 0 |
 | The same seeds after the change of pacing, and other changes | 46 to 56; once 61 | 1 in all, with a retryable error |
-| Single descriptors, and other neighbors for each (8 seeds) | 43 to 55 | 0 |
+| Single descriptors, and other neighbors for each (20 seeds) | 38 to 55; once 69 | 0 |
 
 What remains is 40 copies of the history, because the joins begin before a neighbor has it.
 
