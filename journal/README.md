@@ -43,6 +43,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [text-model](text-model.md): A text model across the packs of a gap.
 - [control-bytes](control-bytes.md): Batches and short IDs for control messages.
 - [live-bytes](live-bytes.md): The bytes of a live event between sites.
+- [binary-texts](binary-texts.md): Encrypted content in binary, and small gaps in the live encoding.
+- [late-on-full-links](late-on-full-links.md): Failovers that filled the link that had made their parents late.
 - [field-faults](field-faults.md): An MTU black hole, a proxy that hides the round trip, and a restart without DNS.
 - [tls](tls.md): The JDK's TLS with ACCP and X25519.
 - [set-up-at-400-servers](set-up-at-400-servers.md): Starting and joining 400 servers over thin links.

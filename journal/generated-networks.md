@@ -54,3 +54,21 @@ That is its fixed timeout of 90 s: the gap needs 135 s on its link. With a timeo
 In those two, duplicates are under 1% of the slowest uplink. The gap has about half of it, and headers, acknowledgements, live events and control messages have most of the rest.
 
 Of the ten networks of `--camps --seeds 430-452 --with nat`, 430, 431, 442 and 451 broke P4. In 430, relayed connections take 31% of a full uplink of 60 kbit/s, and the gap 4%. The other three were not traced.
+
+## Field networks and the gate
+
+Five kinds of networks had each broken a target when they were tried by hand, so they became generators. `./weft scenario gate` runs the seeds 1 to 21, one run each.
+For 0.5.0, the generators were compiled into that release. The other column is from the day on which they were added.
+
+| Kind | Heal in 0.5.0, s | 0.6.0 | 10 s + 1.25 × the flow floor |
+|---|---|---|---|
+| `mesh` | 11; 8; 10 | 13; 8; 8 | 12; 16; 11 |
+| `camps` | 53; 98; 14 | 59; 98; 16 | 48; 91; 24 |
+| `line` | 33; 20; not printed | 37; 25; 29 | 25; 23; 24 |
+| `contacts` | 10; 19; 39 | 13; 21; 37 | 30; 30; 40 |
+| `failures` | 27; 36; 30 | 28; 41; 30 | 33; 33; 31 |
+| `attack` | 31; 24; 45 | 35; 29; 25 | 14; 23; 17 |
+| `many_rooms` | over 150; 110; 42 | 2; 3; 4 | 10 |
+| Break P4; miss that target | 2; 11 | 0; 10 | 0; at most 2 |
+
+**The gate fails.** Only `many_rooms` has improved ([late-on-full-links](late-on-full-links.md)), and most others are a few seconds slower. Single runs vary that much: between commits of that day, the first `line` took 37 and 46 s, the first `camps` 48 and 59 s, and the first `attack` 27 and 35 s.

@@ -60,11 +60,15 @@ final class ParentSearch {
         return connection != null && connection.wasHeardSince(millis - 2 * POLL_MILLIS);
     }
 
-    /** See {@link Connection#isLate}. A new WAN connection has not measured its queue yet, so it must be overdue. */
+    /**
+     * See {@link Connection#isLate}. A new WAN connection has not measured its queue yet, so it must be overdue. On a full link
+     * only a silent site counts, because new parents and direct packs would make further responses late (journal/late-on-full-links.md).
+     */
     static boolean isLate(Peer peer) {
         Connection connection = peer.getConnection();
         return connection != null
                 && connection.isLate()
+                && (peer.isAtSilentSite() || connection.measureLiveQueueMillis() == 0)
                 && (connection.isOverdue() || !hasNewConnection(peer, connection.getUnansweredSinceMillis()));
     }
 

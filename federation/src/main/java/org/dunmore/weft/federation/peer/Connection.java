@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 
 /** An authenticated connection: its queued work in each direction, what that work may cost, and back-pressure. */
 public final class Connection {
+    /** Delayed acknowledgements add about half of this to TCP's round trip on an empty link. */
+    private static final int MIN_FULL_LINK_QUEUE_MILLIS = 80;
+
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     /** The overhead that a repeated response is charged, which holds such responses to 500 kB/s. */
@@ -82,6 +85,8 @@ public final class Connection {
         FairQueue getOutboundQueue();
 
         int getConnectionCount();
+
+        boolean isHealing();
 
         int getOwnSiteSize();
 
@@ -222,6 +227,18 @@ public final class Connection {
      */
     public boolean isLate() {
         return liveness.isLate();
+    }
+
+    /**
+     * Returns the queue delay of a link to another site that is full outside a heal, or else 0. It is taken from TCP's round
+     * trip, which unlike that of a ping excludes retransmissions.
+     */
+    public int measureLiveQueueMillis() {
+        if (!peer.isShared() || !peer.isOverWan() || owner.isHealing()) {
+            return 0;
+        }
+        int queueMillis = owner.measurePacketRoundTripMillis(id) - Math.max(0, peer.getMinRoundTripMillis());
+        return queueMillis > MIN_FULL_LINK_QUEUE_MILLIS ? queueMillis : 0;
     }
 
     /** Returns when the oldest message without a response was sent, or else {@link Scheduler#NEVER}. */

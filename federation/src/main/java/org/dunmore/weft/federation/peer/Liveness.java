@@ -202,8 +202,8 @@ final class Liveness {
 
     /** Makes the peer late until its next bytes, as if a message of {@code sinceMillis} had no response. */
     void recordSiteSilence(long sinceMillis) {
-        siteSilent = true;
-        if (!late) {
+        if (!siteSilent || !late) {
+            siteSilent = true;
             unansweredSinceMillis = Math.min(unansweredSinceMillis, sinceMillis);
             lateDeadline = scheduler.getNow();
             alarm.wakeNow();

@@ -614,6 +614,11 @@ public final class PeerManager {
         }
 
         @Override
+        public boolean isHealing() {
+            return PeerManager.this.isHealing();
+        }
+
+        @Override
         public int measurePacketRoundTripMillis(long connectionId) {
             Connection connection = connections.get(connectionId);
             return connection == null || connection.getPeer().isProxied()

@@ -26,11 +26,14 @@ final class SiteSilence {
                 .filter(connection -> connection.getPeer().getLinkName().equals(latePeer.getLinkName()))
                 .toList();
 
+        // Behind a queue, bytes from before a cut arrive later.
+        Connection lateConnection = latePeer.getConnection();
+        int queueMillis = lateConnection == null ? 0 : lateConnection.measureLiveQueueMillis();
         long startMillis = findSilenceStartMillis(
                 siteConnections.stream()
                         .map(connection -> createSample(connection, healStartMillis))
                         .toList(),
-                latePeer.getMinRoundTripMillis());
+                latePeer.getMinRoundTripMillis() + queueMillis);
         if (startMillis != Scheduler.NEVER) {
             siteConnections.forEach(connection -> connection.liveness.recordSiteSilence(startMillis));
         }
