@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, waitUntil } from "./fixture.js";
+import { assertKnownFailure, clickButton, waitUntil } from "./fixture.js";
 import { findMessage, findRow, pages, searchText, sendText } from "./pages.js";
 
 const readStorage = (page) => page.evaluate(() => JSON.stringify(localStorage));
@@ -93,4 +93,18 @@ test("a search result shows an edit that the sync has skipped", async () => {
   await Promise.all(Array.from({ length: 11 }, (_, index) => writer.sendNumbered(roomId, `order ${index}`, 100)));
   page.link.setUp(true);
   await page.locator("#search").getByText("2222").waitFor();
+});
+
+test("a removed message and its edit have one row", async (context) => {
+  const [writer, reader] = await pages.registerUsers(0, 0);
+  const roomId = await writer.createRoom("Ward", reader);
+  const original = await writer.sendText(roomId, "code 1111");
+  await writer.sendEdit(roomId, original, "code 2222");
+  await writer.callApi("PUT", `/rooms/${roomId}/redact/${original.event_id}/a`, {});
+  const page = await pages.openRoom(reader, "Ward");
+  await findRow(page, original).getByText("Message removed").waitFor();
+  await context.test("expected to fail: the edit of a removed message has no row", async () => {
+    const rowCount = await findMessage(page, "Message removed").count();
+    assertKnownFailure(() => assert.equal(rowCount, 1));
+  });
 });
