@@ -36,6 +36,17 @@ Simulated, seed 1, one run each (`UrgentOrderTest`): 64 kbit/s, a round trip of 
 | 500, 700 and 1,000 rooms of 1 | | 8.2, 9.3, 14.7 |
 | 1,500 rooms of 5 | | 19.1 |
 
+On two real servers behind the lab's link emulator, with the same link and a split of about 50 s, each side had 1,000 messages in 200 rooms and 3,000 in one more. The order was written through the client API, and the clock stopped when the other server served it.
+The six runs shared three cores at the same time, and each time includes up to a second of the runner's jitter.
+
+| Seed | Release 0.5.0, s | With the urgent class, s |
+|---|---|---|
+| 1 | 23.8 | 6.6 |
+| 2 | 27.4 | 7.3 |
+| 3 | 26.1 | 7.5 |
+
+In a room of 6,000 members on three real servers, 5,900 of whom had acknowledged, five requests for `/acknowledgements` took 122, 45, 33, 28 and 46 ms, and five for `/urgent` 62, 3, 2, 2 and 1 ms. The page showed its list after 250 ms.
+
 The guess that large gaps were the problem was wrong: the scheduler already let a small gap pass them. Many gaps smaller than the order's were.
 
 ## What remains
