@@ -72,3 +72,6 @@ For 0.5.0, the generators were compiled into that release. The other column is f
 | Break P4; miss that target | 2; 11 | 0; 10 | 0; at most 2 |
 
 **The gate fails.** Only `many_rooms` has improved ([late-on-full-links](late-on-full-links.md)), and most others are a few seconds slower. Single runs vary that much: between commits of that day, the first `line` took 37 and 46 s, the first `camps` 48 and 59 s, and the first `attack` 27 and 35 s.
+
+The worst case left is `attack` with the seed 5, whose link is 70% idle. In the attacked room, no honest server of one site subscribes across the link for 31 s, and the gap then takes 3 s.
+Until then they repeat fetches from two hostile members of their own site, which announce events that they do not deliver. The misses of `line`, `camps` and `failures` are not traced.
