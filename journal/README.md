@@ -29,6 +29,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [reconnection](reconnection.md): Where the time between a heal and its first pack goes.
 - [congestion](congestion.md): Timers that do not take slowness for failure.
 - [contact-retries](contact-retries.md): Retries of further contacts must not fill the link.
+- [late-sites](late-sites.md): Why some sites started a heal on fast links seconds after the others.
 - [sole-contacts](sole-contacts.md): Healing through the only pair of servers that connects.
 - [silent-sites](silent-sites.md): Noticing a cut on all connections to a site at once.
 - [fewer-timers](fewer-timers.md): Removing 24 of the 115 timers of connections and trees.
@@ -61,6 +62,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [batching](batching.md): Batching live traffic by a poll interval.
 - [live-cpu](live-cpu.md): The CPU time and latency of a live event.
 - [live-event-cost](live-event-cost.md): That cost again, and a heal on a saturated machine.
+- [live-batches](live-batches.md): Letting a live event wait once on its path, which saves two fifths of its CPU time.
+- [room-updates](room-updates.md): The cost of updating the links of many rooms, and of large ones.
 - [idle-cpu](idle-cpu.md): Halving the CPU time of an idle server.
 - [capacity](capacity.md): The highest load of one server.
 - [jvm-options](jvm-options.md): JVM options for start time and resident memory.
