@@ -14,13 +14,14 @@ In a heal of 400 real servers, signatures were the largest item of the profile, 
 |---|---|
 | Store a signature unverified if a later one of the pack covers it | Prototype: 9.6 to 7.8 µs an event. Not taken. A relay forwards stored packs unchanged, so it would serve what it has not checked, and an older peer would blame it. Only leaves could skip the check, and they are not on the critical path. It saves no byte |
 | Keep signatures only where the target's server has no other joined user | Not built alone. Two concurrent kicks can remove a server's two users, and a demotion can cancel a concurrent invite. In a small room, nobody in contact might then prove the removal |
-| **The same, but only where more than 16 origins were active since the last kept signatures** | Chosen |
+| The same, but only where more than 16 origins were active since the last kept signatures | Built first. A tester broke it on real servers: one of a server's two users is kicked, and the other leaves beyond a split. While that server reached only the second side, it never learned of the kick; 0.5.0 took 3 s |
+| **The same, and only if the target's server keeps at least 8 joined users** | Chosen. The benchmark's servers have 20 users each, so its figures hold. Rooms with few users on each server gain only at changes of the levels |
 
 The cost of keeping the signatures and the number of servers that do not need them grow together: each active origin received the event live, with all signatures. A removed server that gets a hint
-asks the writer and then every member ([unprovable-removals](unprovable-removals.md)). So small rooms behave as before, and large ones keep the signatures at the removal of a server's last user and at a change of the join rule.
+asks the writer and then every member ([unprovable-removals](unprovable-removals.md)). So small rooms behave as before, and large ones keep the signatures at the removal of one of a server's last users and at a change of the join rule.
 The rule is the sender's alone, so it needs no feature name, and every stored signature is still verified.
 
-What is given up: if only concurrent events together remove a server from a large room, the members that got them in a gap cannot prove that. The server then learns it from a member of the writer's side.
+What is given up: if a server is removed from a large room only together with 8 concurrent departures, or by a demotion that cancels a concurrent join, the members that got them in a gap cannot prove that. The server then learns it from a member of the writer's side.
 
 ## Result
 

@@ -35,6 +35,9 @@ public final class RoomServers {
 
     private static final int MAX_RECENT_ENDS_OF_JOINS = 16;
 
+    /** A server with fewer joined users may well lose them all on the other side of a split. */
+    private static final int MIN_REMAINING_USERS = 8;
+
     private final Room room;
     private final Map<String, Integer> joinedCounts = new TreeMap<>();
 
@@ -237,7 +240,7 @@ public final class RoomServers {
 
     /**
      * Returns whether {@code event}, for which {@link #mayBeRemoval} holds, changes the join rule or removes a user whose server
-     * is not known to keep a joined one. It resolves no state.
+     * is not known to keep {@link #MIN_REMAINING_USERS}. It resolves no state.
      */
     boolean isLikelyRemoval(StoredEvent event) {
         EventBody body = event.getLocalBody();
@@ -252,7 +255,8 @@ public final class RoomServers {
             }
         }
         String serverName = Identifiers.getServerName(requireNonNull(body.stateKey()));
-        return joinedCounts.getOrDefault(serverName, 0) <= uncountedDepartures.getOrDefault(serverName, 0);
+        return joinedCounts.getOrDefault(serverName, 0) - uncountedDepartures.getOrDefault(serverName, 0)
+                < MIN_REMAINING_USERS;
     }
 
     /** A leave cancels its user's concurrent invites only in version 12, and a join of a public room needs none. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -15,8 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which removals a server can prove after it has received them in the middle of one pack. */
 class RemovalSignatureTest {
-    private static final String SECOND_USER = "@second:target.test";
-
     private final TestServer source = new TestServer("source.test");
     private final TestServer target = new TestServer("target.test");
     private final TestServer receiver = new TestServer("receiver.test");
@@ -24,17 +23,17 @@ class RemovalSignatureTest {
     private final List<TestServer> writers = new ArrayList<>();
 
     @ParameterizedTest
-    @CsvSource({"3, true", "20, false"})
-    void kickThatLeavesAJoinedUserKeepsOnlyFewSignatures(int writerCount, boolean isProvable) {
-        joinServers(writerCount);
-        assertThat(isProvableAfterImport(() -> kickUser(SECOND_USER))).isEqualTo(isProvable);
+    @CsvSource({"3, 8, true", "20, 7, true", "20, 8, false"})
+    void kickThatLeavesManyJoinedUsersKeepsOnlyFewSignatures(int writerCount, int remainingCount, boolean isProvable) {
+        joinServers(writerCount, remainingCount);
+        assertThat(isProvableAfterImport(() -> kickUser(getUserId(0)))).isEqualTo(isProvable);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void kickOfTheLastUserKeepsAllSignatures(boolean isCounted) {
-        joinServers(20);
-        kickUser(SECOND_USER);
+        joinServers(20, 8);
+        IntStream.range(0, 8).forEach(index -> kickUser(getUserId(index)));
         assertThat(isProvableAfterImport(() -> {
                     kickUser(target.getUserId());
                     if (isCounted) {
@@ -47,13 +46,13 @@ class RemovalSignatureTest {
 
     @Test
     void changeOfTheJoinRuleKeepsAllSignatures() {
-        joinServers(20);
+        joinServers(20, 8);
         assertThat(isProvableAfterImport(
                         () -> source.setState(roomId, EventTypes.JOIN_RULES, "", "{\"join_rule\":\"invite\"}")))
                 .isTrue();
     }
 
-    private void joinServers(int writerCount) {
+    private void joinServers(int writerCount, int furtherUserCount) {
         for (int index = 0; index < writerCount; index++) {
             writers.add(new TestServer("writer" + index + ".test"));
             runOn(writers.getLast(), () -> writers.getLast().joinRoom(roomId));
@@ -61,11 +60,18 @@ class RemovalSignatureTest {
         runOn(target, () -> {
             target.joinRoom(roomId);
             byte[] content = "{\"membership\":\"join\"}".getBytes(UTF_8);
-            target.rooms.authorEvent(
-                    target.getRoom(roomId), new EventBody(SECOND_USER, EventTypes.MEMBER, SECOND_USER, content));
+            for (int index = 0; index < furtherUserCount; index++) {
+                target.rooms.authorEvent(
+                        target.getRoom(roomId),
+                        new EventBody(getUserId(index), EventTypes.MEMBER, getUserId(index), content));
+            }
         });
         assertThat(source.getRoom(roomId).getServers().countJoinedUsers("target.test"))
-                .isEqualTo(2);
+                .isEqualTo(furtherUserCount + 1);
+    }
+
+    private static String getUserId(int index) {
+        return "@user" + index + ":target.test";
     }
 
     private void kickUser(String userId) {
