@@ -53,5 +53,7 @@ Rejected, without a run:
 
 ## What remains
 
+- In a heal no lazy link to a camp is requested, so two camps under a withholding parent can stay apart. Requesting a room's *first* one there passes the test of that issue, and left
+  `many-camps` (49.2 and 49.4 s) and two seeds of `camps` unchanged. It was not tried on flapping or narrowband links.
 - A source that withholds gains 16 s for each other room in which it can deliver 64 KiB, once an hour.
 - A small room under a withholding parent can finish last: 43 and 56 s in two of six runs of a half-size `remote-federation`. Its server keeps storing other gaps, and periods grow to 20 s on a full link.

@@ -53,6 +53,16 @@ In its last 14 s, the large room had 53,000 events assigned to a link of 2.5 Mbi
 | The same, with the best helper, a stop of the relieved source, and no optional exchange of a parent between sites in a heal | | Third: 32.2, 34.8, 34.2 s. `remote-site` 29.8 to 28.7 s, `unequal-links` 15.2 to 14.0 s. These three were not timed apart |
 | A lone server's grant stays a fraction of its window | One sample made a link of 112 kbit/s look fast. Grants of four packets then exceeded the target delay by themselves, and held the window at a third of the link for 30 s | `camps`: 126, 103, 115 to 124, 106, 100 s, with an early form of the bound for queued rooms. One run before the new order took 96 s, on the last seed |
 
+## Real servers
+
+Release 0.5.0 against `3466145b`, which also has this release's other changes, such as shorter packs and no second copy in the server log. Each column is one seed.
+
+| Scenario | 0.5.0, s | `3466145b`, s | Method |
+|---|---|---|---|
+| `remote-site` | 41.6, 54.8, 55.6 | 40.3, 48.8, 40.2 | Alternating, seeds 701 to 703, 24 threads of an AMD EPYC, `--concurrent-fills --max-wait 8 --fill-rate 5000 --no-checker` |
+| `camps` | Over 130, 154.2, over 160 | Over 135, 158.4, over 160 | Beside those runs on 8 threads. A timeout ended four. **No gain,** and the bound of the second seed is 120 s |
+| `long-outage` | 468.1 | 372.5 | One run each at the same time, on four shared threads. The build is that of `3396a2fa`, and its checker found no violation. The bound is 415 s |
+
 ## What failed
 
 **Batching live events on a full link.** A connection sent live events at most once in an interval that grew with TCP's queue delay. With at most 250 ms and a round trip, headers and acknowledgements did not fall.
