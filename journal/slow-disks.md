@@ -42,3 +42,4 @@ So `fallocate` would give about 3.9 kB an event, and miss the target of 3. A rin
 
 Three failed joins of a room of 270 MB filled a disk of 320 MiB for good, because a purge needs free space. No message gives the size of a history in bytes, and one would not help with earlier releases.
 So `JoinSpace` extrapolates it from the first 4 MiB and the source's count of events. The same join now fails in 0.8 s. It takes 39 MiB until the next purge, and its repetitions take nothing.
+That sample refused a history of 40 MiB on a disk with 561 MiB free, because 200 long events preceded 60,000 short ones. So it is now also an eighth of the spare space.

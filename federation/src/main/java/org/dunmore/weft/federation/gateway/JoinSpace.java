@@ -16,6 +16,9 @@ final class JoinSpace {
     /** Fewer bytes may not be typical of a room, and fit within the reserve. */
     private static final long MIN_SAMPLE_BYTES = 4 << 20;
 
+    /** The sample is also at least the spare bytes divided by this, so long first events refuse no small history. */
+    private static final int SAMPLE_DIVISOR = 8;
+
     /** Repeated joins fetch no further sample for this long, unless space is freed. */
     private static final long ESTIMATE_LIFETIME_MILLIS = 3_600_000;
 
@@ -50,10 +53,11 @@ final class JoinSpace {
     /** Returns whether {@code fetch} may go on, now that the room has {@code length} events and lacks {@code pendingCount}. */
     boolean admitsRest(RoomId roomId, Fetch fetch, int length, int pendingCount) {
         long receivedBytes = fetch.link.getState().getReceivedByteCount() - fetch.startByteCount;
-        long restBytes = receivedBytes < MIN_SAMPLE_BYTES
+        long spareByteCount = spareBytes.getAsLong();
+        long restBytes = receivedBytes < Math.max(MIN_SAMPLE_BYTES, spareByteCount / SAMPLE_DIVISOR)
                 ? 0
                 : (long) ((double) receivedBytes / Math.max(1, length - fetch.startLength) * pendingCount);
-        if (restBytes < spareBytes.getAsLong()) {
+        if (restBytes < spareByteCount) {
             return true;
         }
         estimates.putLast(

@@ -104,6 +104,21 @@ class FullDiskTest {
         assertThat(receivedBytes.getAsLong() - sampleBytes).isGreaterThan(2 * sampleBytes);
     }
 
+    @Test
+    void joinSucceedsIfOnlyTheFirstEventsOfASmallHistoryAreLong() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.disableEventChecks();
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        RoomId roomId = fixture.roomId();
+        simulation.awaitResult(fixture.getUser(0).sendMessages(roomId, 250, 40_000));
+        EventId lastId = simulation.awaitResult(fixture.getUser(0).sendMessages(roomId, 10_000, 10));
+        fixture.getServer(1).getNode().getJoinFetcher().setSpareBytes(() -> 100 << 20);
+
+        simulation.awaitResult(fixture.getUser(1).joinRoom(roomId, fixture.getServer(0)));
+
+        assertThat(fixture.hasEvent(1, lastId)).isTrue();
+    }
+
     private static void assertJoinLacksSpace(Fixture fixture) {
         CompletableFuture<EventId> join = fixture.getUser(1).joinRoom(fixture.roomId(), fixture.getServer(0));
         fixture.simulation().runUntil(join::isDone, 60_000, () -> "the join still waits");
