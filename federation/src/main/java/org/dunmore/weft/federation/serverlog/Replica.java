@@ -70,8 +70,8 @@ final class Replica {
         /** Returns whether gaps, in either direction, are using the link to {@code target}. */
         boolean hasGapOnLink(Peer target);
 
-        /** Returns whether a replica at this server's site takes the chunks, and has not stalled for {@code timeoutMillis}. */
-        boolean hasSiteCopy(long timeoutMillis, boolean includesUploads);
+        /** Returns whether a replica at this server's site takes the chunks, and has not stalled for {@link Replica#STALL_TIMEOUT_MILLIS}. */
+        boolean hasSiteCopy(boolean includesUploads);
 
         void wakeAt(long millis);
     }
@@ -236,8 +236,7 @@ final class Replica {
 
     /** A metered link carries rooms only if no replica at this site does, and never uploads. */
     private RecordId getSendableEndId() {
-        if (usesMeteredLink()
-                && owner.hasSiteCopy(ReplicaSelector.STALL_TIMEOUT_MILLIS, /* includesUploads= */ false)) {
+        if (usesMeteredLink() && owner.hasSiteCopy(/* includesUploads= */ false)) {
             return RecordId.FIRST_CHUNK;
         }
         return acceptsUploads() ? RecordId.END : RecordId.FIRST_UPLOAD_CHUNK;
@@ -568,8 +567,8 @@ final class Replica {
             chunkPacer.recordGap();
         }
         // Unsent chunks stop the comparison, which the return of lost records needs.
-        long availableMillis = chunkPacer.computeAvailableMillis(!isReturning(/* includesChunks= */ true)
-                && owner.hasSiteCopy(STALL_TIMEOUT_MILLIS, /* includesUploads= */ true));
+        long availableMillis = chunkPacer.computeAvailableMillis(
+                !isReturning(/* includesChunks= */ true) && owner.hasSiteCopy(/* includesUploads= */ true));
         if (availableMillis > scheduler.getNow()) {
             owner.wakeAt(availableMillis);
         }

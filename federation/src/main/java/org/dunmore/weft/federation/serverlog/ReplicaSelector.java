@@ -22,7 +22,7 @@ final class ReplicaSelector {
     private static final int REPLICA_COUNT = 3;
     private static final int MAX_REMOTE_COUNT = 2;
 
-    static final long STALL_TIMEOUT_MILLIS = 600_000;
+    private static final long STALL_TIMEOUT_MILLIS = 600_000;
 
     /** The timeout while no selected replica responds, so that changes have no second copy. */
     private static final long URGENT_STALL_TIMEOUT_MILLIS = 20_000;

@@ -680,12 +680,12 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         }
 
         @Override
-        public boolean hasSiteCopy(long timeoutMillis, boolean includesUploads) {
+        public boolean hasSiteCopy(boolean includesUploads) {
             return streamSelected()
                     .anyMatch(replica -> !replica.peer.isShared()
                             && (!includesUploads || replica.acceptsUploads())
                             && !replica.hasFailed()
-                            && replica.getStalledMillis() < timeoutMillis);
+                            && replica.getStalledMillis() < Replica.STALL_TIMEOUT_MILLIS);
         }
 
         @Override

@@ -8,6 +8,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which servers hold the server logs. */
 class ReplicaSelectionTest {
@@ -117,6 +118,50 @@ class ReplicaSelectionTest {
 
         simulation.runUntil(
                 () -> owners.stream().noneMatch(wiped -> wiped.readRows().isEmpty()), 60_000, () -> "a row is lost");
+    }
+
+    @Test
+    void meteredServerSendsRoomsToAnotherSiteWhileItsSiteReplicaIsDown() {
+        Simulation simulation = createSites(2, 2, 256_000);
+        List<SimulatedServer> site = simulation.getServers().subList(2, 4);
+        site.forEach(server -> server.setMetered(true));
+        LogOwner owner = writeRows(simulation, site).getFirst();
+        RoomId roomId = simulation.awaitResult(simulation.getUser(2).createRoom("invite"));
+        owner.awaitReplication(130_000);
+        site.getLast().cutPower();
+
+        EventId lastId = simulation.awaitResult(simulation.getUser(2).sendMessages(roomId, 10, 200));
+        simulation.runFor(90_000);
+        wipeServers(List.of(owner));
+        site.getLast().start();
+
+        simulation.runUntil(() -> owner.server().hasEvent(roomId, lastId), 60_000, () -> "the messages are lost");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the wiped replicas and the substitute held the row that names the substitute",
+            withExceptions = AssertionError.class)
+    void wipedSiteAcceptsNoPasswordFromAReplacedReplica() {
+        Simulation simulation = createSites(2, 3, 1_000_000);
+        List<LogOwner> owners = writeRows(simulation, simulation.getServers().subList(3, 6));
+        LogOwner owner = owners.getFirst();
+        SimulatedServer replacedReplica = owner.listHolders().getFirst();
+        replacedReplica.cutPower();
+        owner.putRows(0, 1, "deactivated");
+        simulation.runFor(660_000);
+        owner.awaitReplication(60_000);
+        SimulatedServer substitute = owner.listHolders().getFirst();
+        substitute.cutPower();
+
+        wipeServers(owners);
+        replacedReplica.start();
+        simulation.runUntil(() -> !owner.readRows().isEmpty(), 60_000, () -> "no row has returned");
+        simulation.runFor(60_000);
+
+        assertThat(owner.getLog().mayLackPasswords())
+                .as("mayLackPasswords with the rows %s", owner.readRows())
+                .isTrue();
     }
 
     private void delayDirectory(Simulation simulation) {
