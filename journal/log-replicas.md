@@ -48,7 +48,7 @@ The limit is now 1,024 owners, because 16 hub servers may hold the logs of 1,000
 |---|---|
 | The search ended when every *known* server had answered, 1.5 s after the last first answer. The directory took 25 s, so 32 of 40 servers declared their log complete without any row, and never asked their replica | The search lasts while the directory is arriving |
 | A wiped server does not know its replica, and 40 servers dial 160 others each | The two likeliest replicas, by the ranking that chose them, are dialed outside the site's budget |
-| The wiped replicas of the own site had no copy, which counted as a sign that the returned list of replicas was outdated. So one absent camp blocked all passwords for 7 days | A replica says whether it has lost its own disk |
+| The wiped replicas of the own site had no copy, which counted as a sign that the returned list of replicas was outdated. So one absent camp blocked all passwords for 7 days | A replica says whether it has lost its own disk. This was withdrawn, see below |
 | Passwords waited for the rooms' chunks | They wait for the rows |
 
 Servers with their rows and with working passwords, one run each:
@@ -59,12 +59,14 @@ Servers with their rows and with working passwords, one run each:
 | All changes but the early dials | 3 | 25 | 33 |
 | All changes | 27 | 39 | 40 |
 
-On ten real servers on loopback, a site of four was wiped while one unrelated server was down. With 0.5.0, all four still answered a login with 503 after 60 s. Now each accepted it 0.7 s after the start (one run each).
+On ten real servers on loopback, a site of four was wiped while one unrelated server was down. With 0.5.0, all four still answered a login with 503 after 60 s. With the third change, each accepted it 0.7 s after the start (one run each).
 
-**The cost of the third change.** A replica at another site may have been replaced while it was unreachable, and not have been contacted since. If the whole site is then lost, its old passwords work until the substitute answers, which ends the logins made with them.
-Its old logins already worked in that time ([why](outdated-replica-credentials.md)). Waiting for every server closes that window, but in a federation with camps that wait does not end.
+**The third change was withdrawn.** The figures above include it. A replica at another site may have been replaced while it was unreachable, and not have been contacted since. If the whole site is then lost, nothing that returns names its substitute.
+On five real servers with the substitute down, the replaced password and a deactivated account logged in, the new password got 403, a newer alias and profile got 404, and `/joined_rooms` was empty. With 0.5.0, all of these got 503.
+So a named replica without a copy again makes these requests wait for every server, and the flag is gone. In a federation with camps, that wait lasts until the operator ends it (LOSS-36).
 
 **Metered sites** kept all their replicas at home, so a fire lost every account. They now send rows to one other site, at most once a minute. Rooms and uploads stay within the site, because they are most of the bytes.
+At first a dead replica of the own site counted as their copy for 10 minutes, so a dead disk in that time lost messages that 0.5.0 had copied after 20 s. That timeout applies again.
 
 ## A peer's log on a small disk
 

@@ -20,28 +20,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored progress of the server log's return after a known or suspected loss. The first stage lasts until every
  * unrevoked replica of the merged roster has returned its copy. If the roster has no complete replica, or one of those
- * has dropped its copy, or all have lost theirs, it lasts until every server of the directory has answered. The second stage always does, because any
+ * holds no copy, it lasts until every server of the directory has answered. The second stage always does, because any
  * server can have become a replica in a split from the others.
  */
 @SuppressWarnings("EnumOrdinal") // The order of Answer is part of the data format.
 final class LogCompleteness {
     private static final byte[] KEY = Table.DATA_LOSS.createKey(3);
 
-    /** What a server has held at its first contact. The ordinals are stored. */
-    enum Answer {
-        NO_LOG,
-        LOG,
-        /** No log, on a disk that is itself empty or old. That does not show that the server was replaced as a replica. */
-        LOST_DISK
-    }
-
     private final NodeContext context;
     private final Directory directory;
     private final RoomRecovery recovery;
     private final ReplicaRoster roster;
 
-    /** The servers that have answered over a connection. */
-    private final Map<String, Answer> answersByName = new TreeMap<>();
+    /** The servers that have answered over a connection: true if they returned a log, and false if they held none. */
+    private final Map<String, Boolean> heldLogByName = new TreeMap<>();
 
     /** The loss to which the other fields refer. */
     private @Nullable Long lossId;
@@ -60,7 +52,7 @@ final class LogCompleteness {
             lossId = in.readLong();
             complete = in.readBoolean();
             while (in.getRemaining() > 0) {
-                answersByName.put(in.readTrustedString(), Answer.values()[in.readByte()]);
+                heldLogByName.put(in.readTrustedString(), in.readBoolean());
             }
         }
     }
@@ -110,13 +102,13 @@ final class LogCompleteness {
     void recordAnswers(Iterable<Replica> replicas) {
         if (!isCurrent()) {
             // A server that held no log may since have received an incomplete one.
-            answersByName.values().removeIf(answer -> answer == Answer.LOG || complete);
+            heldLogByName.values().removeIf(heldLog -> heldLog || complete);
             lossId = recovery.findLossId();
             complete = false;
         }
         for (Replica replica : replicas) {
-            if (!answersByName.containsKey(replica.peer.getName()) && replica.hasAnswered()) {
-                answersByName.put(replica.peer.getName(), replica.getFirstAnswer());
+            if (!heldLogByName.containsKey(replica.peer.getName()) && replica.hasAnswered()) {
+                heldLogByName.put(replica.peer.getName(), replica.heldLogAtFirstContact());
             }
         }
         storeProgress();
@@ -139,11 +131,10 @@ final class LogCompleteness {
     }
 
     private boolean trustsRoster() {
-        List<Answer> answers = roster.listCompleteNames().stream()
+        List<String> names = roster.listCompleteNames().stream()
                 .filter(name -> !isRevoked(name))
-                .map(name -> answersByName.getOrDefault(name, Answer.LOG))
                 .toList();
-        return answers.contains(Answer.LOG) && !answers.contains(Answer.NO_LOG);
+        return !names.isEmpty() && names.stream().allMatch(name -> heldLogByName.getOrDefault(name, true));
     }
 
     private Stream<String> streamAwaitedNames() {
@@ -158,7 +149,7 @@ final class LogCompleteness {
                         .filter(name -> directory.findCertificate(name) != null);
         return Stream.concat(roster.listNames().stream(), otherNames)
                 .filter(name ->
-                        !answersByName.containsKey(name) && !name.equals(context.getServerName()) && !isRevoked(name));
+                        !heldLogByName.containsKey(name) && !name.equals(context.getServerName()) && !isRevoked(name));
     }
 
     private boolean isRevoked(String name) {
@@ -169,7 +160,7 @@ final class LogCompleteness {
     private void storeProgress() {
         ByteWriter out =
                 new ByteWriter().writeLong(Objects.requireNonNull(lossId)).writeBoolean(complete);
-        answersByName.forEach((name, answer) -> out.writeString(name).writeByte(answer.ordinal()));
+        heldLogByName.forEach((name, heldLog) -> out.writeString(name).writeBoolean(heldLog));
         byte[] value = out.toByteArray();
         if (!Arrays.equals(value, context.store().get(KEY))) {
             context.store().put(KEY, value);

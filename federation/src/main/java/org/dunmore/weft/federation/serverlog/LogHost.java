@@ -2,10 +2,8 @@ package org.dunmore.weft.federation.serverlog;
 
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -15,7 +13,6 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.serverlog.LogQuota;
 import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.Message;
@@ -44,13 +41,6 @@ public final class LogHost {
     private final BooleanSupplier storageAvailable;
     private final List<HostedLog> logs;
     private final Map<String, Long> servedBytesByOwner = new HashMap<>();
-
-    /** Whether this run began without the logs that the server may have held before. */
-    private final boolean startedAfterLoss;
-
-    /** The owners that have dropped a log in this run. */
-    private final Set<String> droppingOwnerNames = new HashSet<>();
-
     private LongSupplier poolBytes = () -> LogQuota.MIN_BYTES;
     private LongSupplier spareBytes = () -> Long.MAX_VALUE;
     private long dayNumber;
@@ -60,8 +50,6 @@ public final class LogHost {
         this.storageAvailable = storageAvailable;
         logs = HostedLog.loadLogs(context.store());
         logs.forEach(log -> log.revision = context.store().createUniqueNumber());
-        startedAfterLoss = DataLoss.readFrom(context.store()) != null
-                || (logs.isEmpty() && context.store().getIndex().getRecordCount() == 0);
     }
 
     /** Sets the part of this disk that is offered to all owners together: once for uploads, and once for other records. */
@@ -124,7 +112,6 @@ public final class LogHost {
                 HostedLog log = openLog(ownerName, drop.logId());
                 if (log.revision == drop.revision()) {
                     log.dropRecords();
-                    droppingOwnerNames.add(ownerName);
                     logs.removeIf(other -> other.getByteCount() == 0);
                 }
                 responder.accept(listLogs(ownerName));
@@ -205,8 +192,7 @@ public final class LogHost {
                 streamLogs(ownerName)
                         .collect(Collectors.toMap(
                                 log -> log.logId, log -> log.revision, (first, _) -> first, TreeMap::new)),
-                computeQuota(ownerName),
-                startedAfterLoss && !droppingOwnerNames.contains(ownerName));
+                computeQuota(ownerName));
     }
 
     private Stream<HostedLog> streamLogs(String ownerName) {

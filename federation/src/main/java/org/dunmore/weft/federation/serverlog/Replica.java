@@ -111,7 +111,6 @@ final class Replica {
     private boolean defersChunks;
 
     private boolean heldLogAtFirstContact;
-    private boolean mayHaveLostLog;
     private boolean rowsMerged;
     private boolean chunksMerged;
     private boolean uploadsMerged;
@@ -183,12 +182,8 @@ final class Replica {
         return heldLogAtFirstContact && (includesChunks ? chunksMerged : rowsMerged);
     }
 
-    /** Returns what the peer's first list in this run has said. */
-    LogCompleteness.Answer getFirstAnswer() {
-        if (heldLogAtFirstContact) {
-            return LogCompleteness.Answer.LOG;
-        }
-        return mayHaveLostLog ? LogCompleteness.Answer.LOST_DISK : LogCompleteness.Answer.NO_LOG;
+    boolean heldLogAtFirstContact() {
+        return heldLogAtFirstContact;
     }
 
     /** Returns whether the peer stores no logs, or has listed them in this run and their rows and room chunks are merged. */
@@ -371,7 +366,6 @@ final class Replica {
         if (firstContactMillis == Scheduler.NEVER) {
             firstContactMillis = scheduler.getNow();
             heldLogAtFirstContact = !listedRevisions.isEmpty();
-            mayHaveLostLog = list.mayHaveLostLogs();
         }
         if (unconfirmedWrite != null) {
             getReconciler(ownLogId).finishWrite(unconfirmedWrite, getListedRevision(ownLogId));

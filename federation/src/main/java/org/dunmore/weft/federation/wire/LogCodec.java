@@ -18,17 +18,13 @@ final class LogCodec {
     static void encode(LogMessage message, ByteWriter out) {
         switch (message) {
             case LogMessage.ListLogs _ -> out.writeByte(88);
-            case LogMessage.LogList m -> {
+            case LogMessage.LogList m ->
                 writeQuota(
                         m.quota(),
                         out.writeByte(89)
                                 .writeList(
                                         m.revisions().entrySet(),
                                         (log, w) -> w.writeLong(log.getKey()).writeLong(log.getValue())));
-                if (m.mayHaveLostLogs()) {
-                    out.writeBoolean(true);
-                }
-            }
             case LogMessage.Compare m ->
                 m.startId()
                         .write(out.writeByte(90).writeLong(m.logId()))
@@ -73,8 +69,7 @@ final class LogCodec {
             case 89 ->
                 new LogMessage.LogList(
                         readMap(in, LogMessage.LogList.MAX_LOG_COUNT, "log count", ByteReader::readLong),
-                        readQuota(in),
-                        in.getRemaining() > 0 && in.readBoolean());
+                        readQuota(in));
             case 90 ->
                 new LogMessage.Compare(
                         in.readLong(),

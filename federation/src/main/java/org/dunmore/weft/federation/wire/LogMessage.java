@@ -36,18 +36,13 @@ public sealed interface LogMessage {
      */
     record Quota(long recordBytes, long uploadBytes) {}
 
-    /**
-     * The revision of each of the receiver's logs that the sender holds, by log ID. Also sent on each new connection.
-     *
-     * @param mayHaveLostLogs whether the sender has started from an empty or old disk, and has since dropped no log of the
-     *     receiver. It needs a {@code quota}
-     */
+    /** The revision of each of the receiver's logs that the sender holds, by log ID. Also sent on each new connection. */
     record LogList(
-            SortedMap<Long, Long> revisions, @Nullable Quota quota, boolean mayHaveLostLogs) implements Response {
+            SortedMap<Long, Long> revisions, @Nullable Quota quota) implements Response {
         public static final int MAX_LOG_COUNT = 4;
 
         public LogList(SortedMap<Long, Long> revisions) {
-            this(revisions, null, false);
+            this(revisions, null);
         }
     }
 

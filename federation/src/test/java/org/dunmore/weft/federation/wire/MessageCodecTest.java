@@ -146,7 +146,7 @@ class MessageCodecTest {
                     new LogMessage.Write(1, 2, 3, List.of(new LogMessage.Update(RecordId.HEADER, 4, bytes)))),
             new Message.ServerLog(new LogMessage.Written(3)),
             new Message.ServerLog(new LogMessage.Written(3, new LogMessage.Quota(1L << 40, 0))),
-            new Message.ServerLog(new LogMessage.LogList(new TreeMap<>(), new LogMessage.Quota(1, 2), true)),
+            new Message.ServerLog(new LogMessage.LogList(new TreeMap<>(), new LogMessage.Quota(1, 2))),
             new Message.ServerLog(new LogMessage.Drop(1, 3)),
             new Message.Media(new MediaMessage.ManifestRequest(1, file, 8)),
             new Message.Media(new MediaMessage.RangeRequest(2, file, 300_000, 2048)),

@@ -58,17 +58,12 @@ class ReplicaSelectionTest {
         owner.awaitReplication(70_000);
     }
 
-    /** The directory takes longer than the first answers, and one server that holds no log stays absent. */
+    /** The directory takes longer than the first answers. */
     @Test
     void wipedSiteRegainsEveryAccountBeforeItAcceptsPasswords() {
         Simulation simulation = createSites(4, 10, 1_000_000);
         List<LogOwner> owners = writeRows(simulation, simulation.getServers().subList(30, 40));
-        simulation.getServers().subList(3, 30).reversed().stream()
-                .filter(server ->
-                        server.getNode().getLogHost().getBytesByOwner().isEmpty())
-                .findFirst()
-                .orElseThrow()
-                .cutPower();
+        SimulatedServer absentServer = stopNonReplica(simulation.getServers().subList(3, 30));
 
         delayDirectory(simulation);
         wipeServers(owners);
@@ -79,8 +74,28 @@ class ReplicaSelectionTest {
                     .allMatch(owner -> owner.getLog().mayLackPasswords()
                             || !owner.readRows().isEmpty());
         }
-        assertThat(owners).noneMatch(owner -> owner.getLog().mayLackRows());
+        assertThat(owners).noneMatch(owner -> owner.readRows().isEmpty());
         assertThat(owners).allMatch(owner -> owner.getLog().mayRowsReturn());
+        absentServer.start();
+        simulation.runUntil(
+                () -> owners.stream().noneMatch(owner -> owner.getLog().mayLackRows()),
+                120_000,
+                () -> "mayLackRows is true although every server runs");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the absent server may be the substitute of the replica that has answered",
+            withExceptions = AssertionError.class)
+    void absentServerThatIsNoReplicaDelaysNoRequestOfAWipedSite() {
+        Simulation simulation = createSites(2, 4, 1_000_000);
+        List<LogOwner> owners = writeRows(simulation, simulation.getServers().subList(4, 8));
+        stopNonReplica(simulation.getServers().subList(0, 4));
+
+        wipeServers(owners);
+        simulation.runFor(120_000);
+
+        assertThat(owners).noneMatch(owner -> owner.getLog().mayLackRows());
     }
 
     @Test
@@ -139,9 +154,6 @@ class ReplicaSelectionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the wiped replicas and the substitute held the row that names the substitute",
-            withExceptions = AssertionError.class)
     void wipedSiteAcceptsNoPasswordFromAReplacedReplica() {
         Simulation simulation = createSites(2, 3, 1_000_000);
         List<LogOwner> owners = writeRows(simulation, simulation.getServers().subList(3, 6));
@@ -162,6 +174,21 @@ class ReplicaSelectionTest {
         assertThat(owner.getLog().mayLackPasswords())
                 .as("mayLackPasswords with the rows %s", owner.readRows())
                 .isTrue();
+        assertThat(owner.getLog().mayLackRows()).isTrue();
+        substitute.start();
+        simulation.runUntil(() -> !owner.getLog().mayLackPasswords(), 120_000, () -> "passwords still wait");
+        assertThat(owner.readRows()).containsEntry(0, "deactivated");
+    }
+
+    /** Stops and returns the last of {@code servers} that stores no log. */
+    private static SimulatedServer stopNonReplica(List<SimulatedServer> servers) {
+        SimulatedServer nonReplica = servers.reversed().stream()
+                .filter(server ->
+                        server.getNode().getLogHost().getBytesByOwner().isEmpty())
+                .findFirst()
+                .orElseThrow();
+        nonReplica.cutPower();
+        return nonReplica;
     }
 
     private void delayDirectory(Simulation simulation) {
