@@ -81,19 +81,33 @@ export function checkWindows({ report, possibleModeration, lostStateKeys }, room
   return skips;
 }
 
+/** Returns a key for each response. The windows of several rooms at one time are one response. @param {Skips} skips */
+function listResponses({ times }) {
+  return times.map((timeMs, index) => `${timeMs} ${index - times.indexOf(timeMs)}`);
+}
+
 /**
- * No response may replace a short backlog with windows. The windows of several rooms at one time are one response.
+ * No response may replace a short backlog with windows. The backlogs of rooms add up only if they share a response,
+ * directly or through other rooms.
  * @param {import("./report.js").Report} report @param {Skips[]} allSkips
  */
 export function checkSkippedBacklogs(report, allSkips) {
-  for (const server of new Set(allSkips.map((skips) => skips.server))) {
-    const rooms = allSkips.filter((skips) => skips.server === server && skips.times.length > 0);
-    const responses = new Set(
-      rooms.flatMap(({ times }) => times.map((timeMs, index) => `${timeMs} ${index - times.indexOf(timeMs)}`)),
-    );
-    const eventCount = rooms.reduce((sum, skips) => sum + skips.eventCount, 0);
+  const remaining = new Set(allSkips.filter((skips) => skips.times.length > 0));
+  for (const first of remaining) {
+    const rooms = new Set([first]);
+    const responses = new Set();
+    for (const skips of rooms) {
+      remaining.delete(skips);
+      for (const key of listResponses(skips)) responses.add(key);
+      for (const other of remaining) {
+        if (other.server !== first.server || rooms.has(other)) continue;
+        if (listResponses(other).some((key) => responses.has(key))) rooms.add(other);
+      }
+    }
+    const eventCount = [...rooms].reduce((sum, skips) => sum + skips.eventCount, 0);
     if (eventCount >= responses.size * (MAX_BACKLOG + 1)) continue;
-    for (const { room } of rooms.filter((skips) => skips.eventCount < skips.times.length * (MAX_BACKLOG + 1))) {
+    for (const { room, server, eventCount: roomEventCount, times } of rooms) {
+      if (roomEventCount >= times.length * (MAX_BACKLOG + 1)) continue;
       report.addViolation("sync_gap", { room, server }, `a window replaced at most ${MAX_BACKLOG} events`);
     }
   }

@@ -55,3 +55,12 @@ for (const [name, expectedRooms, eventCount, secondTimeMs] of [
     assert.deepEqual(rooms, expectedRooms);
   });
 }
+
+test("a long backlog of one room permits no short skip of another room in another response", () => {
+  const rooms = [];
+  checkSkippedBacklogs({ addViolation: (_, { room }) => rooms.push(room) }, [
+    { room: 0, server: 0, eventCount: 200_000, times: [2000] },
+    { room: 1, server: 0, eventCount: 500, times: [3000] },
+  ]);
+  assert.deepEqual(rooms, [1]);
+});
