@@ -119,6 +119,27 @@ class FullDiskTest {
         assertThat(fixture.hasEvent(1, lastId)).isTrue();
     }
 
+    /** The deleted history takes its space until a purge, which needs as much again. */
+    @Test
+    @ExpectedToFail(
+            value = "short first events keep the estimate too low until the spare space is used",
+            withExceptions = AssertionError.class)
+    void failedJoinLeavesSpaceForAPurgeIfOnlyTheLastEventsAreLong() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.disableEventChecks();
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 10_000, 10));
+        simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 1500, 40_000));
+        long initialSpareBytes = 20 << 20;
+        LongSupplier spareBytes = () -> initialSpareBytes
+                - simulation.getNetwork().countBytes(simulation.selectServers(0), simulation.selectServers(1));
+        fixture.getServer(1).getNode().getJoinFetcher().setSpareBytes(spareBytes);
+
+        assertJoinLacksSpace(fixture);
+
+        assertThat(spareBytes.getAsLong()).isGreaterThan(initialSpareBytes / 2);
+    }
+
     private static void assertJoinLacksSpace(Fixture fixture) {
         CompletableFuture<EventId> join = fixture.getUser(1).joinRoom(fixture.roomId(), fixture.getServer(0));
         fixture.simulation().runUntil(join::isDone, 60_000, () -> "the join still waits");
