@@ -84,6 +84,22 @@ class RestrictedRoomTest {
     }
 
     @Test
+    void bannedUserGetsNoDescriptionThroughAServerOutsideTheRoom() {
+        String roomId = createRestrictedRoom("");
+        User colleague = federation.registerUser("b.test", "colleague");
+        owner.changeMembership(spaceId, "invite", colleague.id).assertOk();
+        owner.changeMembership(roomId, "ban", member.id).assertOk();
+        federation.events.exchangeEvents();
+        colleague.joinRoom(spaceId).assertOk();
+
+        String summaryPath = "/_matrix/client/v1/room_summary/" + roomId + "?via=a.test";
+        assertThat(colleague.get(summaryPath).assertOk().toString()).doesNotContain(member.id);
+        assertThat(listHierarchy(colleague)).containsExactly(spaceId, roomId);
+        member.get(summaryPath).assertError(404, "M_NOT_FOUND");
+        assertThat(listHierarchy(member)).containsExactly(spaceId);
+    }
+
+    @Test
     void userWhoHasLeftTheSpaceCannotReturn() {
         String roomId = createRestrictedRoom("");
         member.joinRoom(roomId + "?via=a.test").assertOk();

@@ -19,6 +19,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateCategory;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.RoomView;
@@ -42,6 +43,10 @@ public final class SpaceRooms {
     private static final String QUERY_TYPE = "space_rooms";
     private static final String CHILD_TYPE = "m.space.child";
     private static final String ALLOWED_IDS = "allowed_room_ids";
+    /** In the answer to a query, the asking server's users who are banned from a restricted room. Clients never get it. */
+    private static final String BANNED_IDS = "banned_user_ids";
+
+    private static final int MAX_BANNED_USERS = 256;
     private static final int MAX_RESTRICTED_ROOMS = 512;
     private static final int MAX_CHILDREN = 256;
     private static final int MAX_CHILD_EVENTS = 2048;
@@ -161,6 +166,7 @@ public final class SpaceRooms {
         return queryServer(query, userId)
                 .thenApply(rooms -> rooms.stream()
                         .filter(room -> admitDescription(new JsonFields(room), query.serverName, userId))
+                        .map(room -> room.deepCopy().without(BANNED_IDS))
                         .toList());
     }
 
@@ -173,7 +179,8 @@ public final class SpaceRooms {
         }
         return !room.getString("join_rule").equals("restricted")
                 || room.getBoolean("world_readable", false)
-                || isAllowed(allowedIds, userId);
+                || (isAllowed(allowedIds, userId)
+                        && !room.getStrings(BANNED_IDS).contains(userId));
     }
 
     private boolean isAllowed(List<RoomId> allowedIds, String userId) {
@@ -191,7 +198,7 @@ public final class SpaceRooms {
                     arguments,
                     answer -> answer.getObjects("rooms").stream()
                             .filter(room -> query.roomIds.contains(RoomId.parse(room.getString("room_id"))))
-                            .map(SpaceRooms::parseRoom)
+                            .map(room -> addBannedIds(parseRoom(room), room.getStrings(BANNED_IDS)))
                             .toList());
             return queries.limitWaitInSplit(query.serverName, rooms).exceptionally(_ -> List.of());
         });
@@ -210,7 +217,11 @@ public final class SpaceRooms {
             if (room != null
                     && (isOpen(room) || admitsOrigin(room, query))
                     && room.getServers().isFederated()) {
-                ObjectNode description = describeRoom(room);
+                List<String> bannedIds = isOpen(room) ? List.of() : listBannedIds(room, query.getString("origin"));
+                if (bannedIds.size() > MAX_BANNED_USERS) {
+                    continue;
+                }
+                ObjectNode description = addBannedIds(describeRoom(room), bannedIds);
                 byteCount += JsonFields.serializeValue(description).length;
                 if (byteCount > MAX_ANSWER_BYTES) {
                     break;
@@ -219,6 +230,19 @@ public final class SpaceRooms {
             }
         }
         return answer;
+    }
+
+    private static List<String> listBannedIds(Room room, String serverName) {
+        return room.getCurrentState().selectEvents(StateCategory.REMOVAL).stream()
+                .filter(event -> event.getMembership() == Membership.BAN)
+                .map(StateEvent::getStateKey)
+                .filter(userId -> Identifiers.isUserOfServer(userId, serverName))
+                .toList();
+    }
+
+    private static ObjectNode addBannedIds(ObjectNode description, List<String> userIds) {
+        userIds.forEach(userId -> description.withArrayProperty(BANNED_IDS).add(userId));
+        return description;
     }
 
     /** Release 0.5.0 does not set {@code restricted}, and would show the room to all its users. */
