@@ -63,6 +63,19 @@ class AbuseTest {
     }
 
     @Test
+    void reportOfADirectChatReachesOnlyTheOperator() {
+        String chatId = federation.createRoom(owner, "{'preset':'trusted_private_chat','is_direct':true}", nurse);
+        nurse.post("/rooms/" + chatId + "/report", "{'reason':'threats'}").assertOk();
+        nurse.post(roomPath + "/report", "{'reason':'spam'}").assertOk();
+        federation.awaitAssertions(
+                () -> assertThat(owner.get("/sync").assertOk().toString()).contains("spam"));
+        assertThat(owner.get("/sync").assertOk().toString()).doesNotContain("threats");
+        owner.get("/_weft/client/v1/rooms/" + chatId + "/reports").assertBody("{'chunk':[]}");
+        assertThat(server.api.getReportQueue().listForOperator().stream().map(AbuseReport::reason))
+                .containsExactlyInAnyOrder("threats", "spam");
+    }
+
+    @Test
     void userHasALimitedNumberOfRecentOpenReports() {
         for (int index = 0; index < 30; index++) {
             nurse.post(roomPath + "/report", "{'reason':'" + index + "'}").assertOk();

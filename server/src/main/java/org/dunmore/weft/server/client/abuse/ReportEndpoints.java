@@ -128,7 +128,8 @@ public final class ReportEndpoints {
                     QUOTA_RETRY_MILLIS);
         }
         ReportedRoom room = ReportedRoom.findRoom(context, report);
-        boolean reachesModerators = room != null && RoomAccess.isJoined(room.room(), session.userId());
+        boolean reachesModerators =
+                room != null && RoomAccess.isJoined(room.room(), session.userId()) && !room.revealsReporter();
         if (room != null && reachesModerators) {
             messages.sendMessage(session.userId(), listDestinations(room), MESSAGE_TYPE, report.toJson());
             notifier.addReport(report);

@@ -5,6 +5,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,12 @@ record ReportedRoom(Room room, AbuseReport report) {
         int position = room.findPosition(EventId.parse(report.eventId()));
         StoredEvent event = position < 0 ? null : room.getEvent(position);
         return event != null && event.isAccepted() && event.getSender().equals(report.targetId());
+    }
+
+    /** Returns whether this reports a whole room with at most one other member, who could infer the reporter. */
+    boolean revealsReporter() {
+        return report.eventId() == null
+                && room.getCurrentState().selectEvents(StateCategory.JOIN).size() <= 2;
     }
 
     /** Returns the members who may redact, the highest first, without the sender of the reported message. */
