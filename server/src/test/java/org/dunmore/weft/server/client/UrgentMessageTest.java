@@ -10,6 +10,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class UrgentMessageTest {
@@ -47,6 +48,29 @@ class UrgentMessageTest {
         assertThat(listUrgentIds(nurse)).containsExactly(eventId);
         server.registerUser("outsider").get(path).assertError(403, "M_FORBIDDEN");
         lead.get(path + "x").assertError(400, "M_INVALID_PARAM");
+    }
+
+    @Test
+    @ExpectedToFail(value = "CLIENT-75", withExceptions = AssertionError.class)
+    void urgentMessageOfAnUpgradedRoomCanBeAcknowledged() {
+        joinUsers();
+        String eventId = sendUrgent(lead);
+        lead.post(roomPath + "/upgrade", "{'new_version':'11'}").assertOk();
+        nurse.put(roomPath + "/send/m.reaction/acknowledgement", createReaction(eventId, "✅"))
+                .assertOk();
+        assertThat(listUrgentIds(nurse)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "CLIENT-76", withExceptions = AssertionError.class)
+    void firstAcknowledgementHoldsAfterTheRedactionOfASecond() {
+        joinUsers();
+        String eventId = sendUrgent(lead);
+        sendReaction(nurse, eventId, "✅");
+        String secondId = sendReaction(nurse, eventId, "✅\uFE0F");
+        assertThat(listUrgentIds(nurse)).isEmpty();
+        nurse.put(roomPath + "/redact/" + secondId + "/1", "{}").assertOk();
+        assertThat(listUrgentIds(nurse)).isEmpty();
     }
 
     @Test
