@@ -112,6 +112,27 @@ class RestrictedRoomTest {
     }
 
     @Test
+    void upgradedSpaceAdmitsOnlyTheMembersOfItsReplacement() {
+        String roomId = createRestrictedRoom("");
+        String successorId = owner.post("/rooms/" + spaceId + "/upgrade", "{'new_version':'11'}")
+                .getString("replacement_room");
+        federation.events.awaitAssertions(
+                () -> assertThat(server.getStateContent(successorId, "m.room.member", member.id))
+                        .contains("'join'"));
+        owner.changeMembership(successorId, "kick", member.id).assertOk();
+        User newcomer = federation.registerUser("c.test", "newcomer");
+        owner.changeMembership(successorId, "invite", newcomer.id).assertOk();
+        newcomer.joinRoom(successorId).assertOk();
+        federation.events.exchangeEvents();
+
+        String summaryPath = "/_matrix/client/v1/room_summary/" + roomId + "?via=a.test";
+        member.get(summaryPath).assertError(404, "M_NOT_FOUND");
+        member.joinRoom(roomId + "?via=a.test").assertError(403, "M_FORBIDDEN");
+        newcomer.get(summaryPath).assertOk();
+        newcomer.joinRoom(roomId + "?via=a.test").assertOk();
+    }
+
+    @Test
     void joinInASplitNeedsOneReachableMemberWhoMayInvite() {
         String openId = createRestrictedRoom("");
         String moderatedId = createRestrictedRoom("'invite':50");

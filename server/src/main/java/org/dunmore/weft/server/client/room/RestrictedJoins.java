@@ -155,8 +155,7 @@ final class RestrictedJoins {
     }
 
     private @Nullable Room findAllowingRoom(Room room, String userId) {
-        return AllowedRooms.findRoom(
-                context, AllowedRooms.listRoomIds(room), space -> RoomAccess.isJoined(space, userId));
+        return spaceRooms.findAllowedRoom(AllowedRooms.listRoomIds(room), space -> RoomAccess.isJoined(space, userId));
     }
 
     /** An empty answer tells the user's server to fetch the room, as it also can if that is public. */

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -83,6 +84,7 @@ public final class SpaceRooms {
     private final RoomDirectory directory;
     private final Map<RoomId, Restriction> restrictionsByRoom = new LruMap<>(MAX_RESTRICTED_ROOMS);
     private final Function<Room, RoomView> views;
+    private final UpgradeLinks links;
 
     /** Holds failures as empty answers, so that the pages of one hierarchy ask each server once. */
     private final AsyncCache<Query, List<ObjectNode>> answers;
@@ -97,6 +99,7 @@ public final class SpaceRooms {
         this.queries = queries;
         this.directory = directory;
         this.views = views;
+        links = new UpgradeLinks(context, views);
         answers = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .ticker(() -> TimeUnit.MILLISECONDS.toNanos(context.time().getMonotonicMillis()))
@@ -184,7 +187,27 @@ public final class SpaceRooms {
     }
 
     private boolean isAllowed(List<RoomId> allowedIds, String userId) {
-        return AllowedRooms.findRoom(context, allowedIds, space -> RoomAccess.isJoined(space, userId)) != null;
+        return findAllowedRoom(allowedIds, space -> RoomAccess.isJoined(space, userId)) != null;
+    }
+
+    /** An upgraded room counts as its newest replacement, because a kick or a leave there is not repeated in the old room. */
+    @Nullable
+    Room findAllowedRoom(List<RoomId> allowedIds, Predicate<Room> condition) {
+        return AllowedRooms.findRoom(
+                context, allowedIds.stream().map(this::findNewestId).toList(), condition);
+    }
+
+    private RoomId findNewestId(RoomId roomId) {
+        RoomId newestId = roomId;
+        for (int linkCount = 0; linkCount < UpgradeLinks.MAX_LINK_COUNT; linkCount++) {
+            Room room = context.rooms().findRoom(newestId);
+            RoomId successorId = room == null ? null : links.findSuccessorId(room);
+            if (successorId == null) {
+                break;
+            }
+            newestId = successorId;
+        }
+        return newestId;
     }
 
     private CompletableFuture<List<ObjectNode>> queryServer(Query query, String requesterId) {
@@ -249,8 +272,7 @@ public final class SpaceRooms {
     private boolean admitsOrigin(Room room, JsonFields query) {
         String origin = query.getString("origin");
         return query.getBoolean("restricted", false)
-                && AllowedRooms.findRoom(context, AllowedRooms.listRoomIds(room), space -> mayEnterSpace(space, origin))
-                        != null;
+                && findAllowedRoom(AllowedRooms.listRoomIds(room), space -> mayEnterSpace(space, origin)) != null;
     }
 
     /** A client reads the hierarchy at once after its join of the space, which may not have arrived. The answer is cached. */
@@ -270,7 +292,9 @@ public final class SpaceRooms {
     private ObjectNode describeRoom(Room room) {
         ObjectNode description = directory.describeRoom(room);
         AllowedRooms.listRoomIds(room)
-                .forEach(roomId -> description.withArrayProperty(ALLOWED_IDS).add(roomId.toString()));
+                .forEach(roomId -> description
+                        .withArrayProperty(ALLOWED_IDS)
+                        .add(findNewestId(roomId).toString()));
         ArrayNode children = description.putArray(CHILDREN);
         if ("m.space".equals(description.path("room_type").stringValue(""))) {
             RoomView view = views.apply(room);
