@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createChat, logInOnLan, waitForDevices, waitForEvent } from "./encrypted-chats.js";
+import { createChat, ENCRYPTION_CONTENT, logInOnLan, waitForDevices, waitForEvent } from "./encrypted-chats.js";
 import { clickButton, PASSWORD, submitLogin, waitUntil } from "./fixture.js";
 import { attachFile, findMessage, getUserName, pages, readTexts, selectRoom, sendText, startChat } from "./pages.js";
 
@@ -64,6 +64,39 @@ test("a text and a file that were written without a connection do not go to a gu
   await waitForEvent(guestPage, "hello guest");
   await waitUntil("two messages lack a key", async () => (await findMessage(guestPage, "has no key").count()) === 2);
   assert.deepEqual(await readTexts(guestPage), ["hello guest"]);
+});
+
+test("a member whom the page had not loaded stays an addressee after a join and a new name", async () => {
+  const [owner, sender, member, ...heroes] = await pages.registerUsers(...Array(9).fill(0));
+  const { room_id: roomId } = await owner.callApi("POST", "/createRoom", {
+    name: "Group",
+    initial_state: [{ type: "m.room.encryption", content: ENCRYPTION_CONTENT }],
+  });
+  for (const user of [...heroes, sender]) {
+    await owner.callApi("POST", `/rooms/${roomId}/invite`, { user_id: user.id });
+    await user.callApi("POST", `/join/${roomId}`, {});
+  }
+  const memberPage = await pages.openPage(member.serverUrl);
+  memberPage.link.bytesPerSecond = 2_500_000;
+  await submitLogin(memberPage, member.id, PASSWORD);
+  await waitForDevices([owner], member, 1);
+  await owner.callApi("POST", `/rooms/${roomId}/invite`, { user_id: member.id });
+  await owner.sendText(roomId, "report");
+  const senderPage = await logInOnLan(sender);
+  await waitForDevices([owner], sender, 1);
+  const roomEntry = senderPage.locator("#room-list .room", { hasText: "Group" });
+  await roomEntry.waitFor();
+  senderPage.link.setUp(false);
+  await roomEntry.click();
+  await sendText(senderPage, "secret text");
+
+  await clickButton(memberPage, "Accept");
+  await owner.waitForMembership(roomId, member, "join");
+  await member.callApi("PUT", `/profile/${member.id}/displayname`, { displayname: "Renamed" });
+  await sleep(MEMBER_LIST_DELAY_MILLIS);
+  senderPage.link.setUp(true);
+  await waitForEvent(senderPage, "secret text");
+  await waitForEvent(memberPage, "secret text");
 });
 
 test("a logout in a split warns a user without an encrypted chat, and the sender learns of the loss", async (context) => {

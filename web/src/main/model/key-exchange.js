@@ -4,7 +4,7 @@
 /** @import { MatrixEvent } from "./events.js" */
 /** @import { InboxEntry } from "./key-store.js" */
 /** @import { Room } from "./room.js" */
-import { isAddressee, LATER_USERS_PROPERTY } from "./addressees.js";
+import { LATER_USERS_PROPERTY, selectRecipients } from "./addressees.js";
 import { ApiError, callApi, createTransactionId, encodePath } from "./api.js";
 import { toEncryptionError, toUserIds } from "./crypto-library.js";
 import { ENCRYPTION_TYPE, KEY_DEVICES_PROPERTY, KEYLESS_USERS_PROPERTY, toText } from "./events.js";
@@ -94,7 +94,7 @@ export class KeyExchange {
       memberEvents,
       getHistoryVisibility(room) === "joined" ? ["join"] : ["join", "invite"],
     );
-    const recipients = members.filter((event) => event.state_key === ownUserId || isAddressee(event, addressees));
+    const recipients = await selectRecipients(room.id, members, addressees);
     const userIds = listUserIds(recipients);
     const laterUserIds = listUserIds(members.filter((event) => !recipients.includes(event)));
     return this.#runExchange(async (machine, library) => {
