@@ -23,6 +23,9 @@ The rule is the sender's alone, so it needs no feature name, and every stored si
 
 What is given up: if a server is removed from a large room only together with 8 concurrent departures, or by a demotion that cancels a concurrent join, the members that got them in a gap cannot prove that. The server then learns it from a member of the writer's side.
 
+A run of 21 real servers showed a second such case: in a private room, a demotion among 18 active servers canceled a concurrent invite, and the invitee's server stayed joined for the 75 s
+in which it reached only the inviter's side. Rooms that are not public therefore keep the signatures at a change of the levels too. The cost of that was not measured.
+
 ## Result
 
 `IngestBenchmark` with 200,000 events of 75 origins, three alternating runs on one core of a busy machine. Profile samples are relative to those of hashing, because a round's time varied from 3.4 to 8.6 µs an event.

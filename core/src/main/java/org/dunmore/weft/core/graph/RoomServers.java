@@ -239,13 +239,15 @@ public final class RoomServers {
     }
 
     /**
-     * Returns whether {@code event}, for which {@link #mayBeRemoval} holds, changes the join rule or removes a user whose server
-     * is not known to keep {@link #MIN_REMAINING_USERS}. It resolves no state.
+     * Returns whether {@code event}, for which {@link #mayBeRemoval} holds, changes the join rule, changes the levels where
+     * that can cancel a needed invite, or removes a user whose server is not known to keep {@link #MIN_REMAINING_USERS}. It
+     * resolves no state.
      */
     boolean isLikelyRemoval(StoredEvent event) {
         EventBody body = event.getLocalBody();
         if (!body.type().equals(EventTypes.MEMBER)) {
-            return body.type().equals(EventTypes.JOIN_RULES);
+            return body.type().equals(EventTypes.JOIN_RULES)
+                    || !countedState.getJoinRule().equals("public");
         }
         StateGraph graph = room.getStateGraph();
         for (; scannedEventCount < graph.getCommittedEventCount(); scannedEventCount++) {

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Concurrent events remove a server, which then reaches only a member that received one of them in a gap. */
@@ -29,17 +30,10 @@ class LargeRoomRemovalTest {
         assertThat(isKickDelivered(18, 8)).isTrue();
     }
 
-    @Test
-    void droppedServerLearnsOfADemotionAmongEightActiveServers() {
-        assertThat(isDemotionDelivered(8)).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "with over 16 active origins, a pack omits the signatures at a change of the power levels",
-            withExceptions = AssertionError.class)
-    void droppedServerLearnsOfADemotionAmongEighteenActiveServers() {
-        assertThat(isDemotionDelivered(18)).isTrue();
+    @ParameterizedTest
+    @ValueSource(ints = {8, 18})
+    void droppedServerLearnsOfADemotion(int writerCount) {
+        assertThat(isDemotionDelivered(writerCount)).isTrue();
     }
 
     /** The demotion cancels the concurrent invite of the last server's only user. */
