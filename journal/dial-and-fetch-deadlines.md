@@ -41,6 +41,7 @@ But up to 22% of the uplink carried duplicates whose fetches began after 26 s. T
 | **Only packs stored since the report, and no batches of live events** | 333, on the second seed | 213 |
 
 The simulator has no server log, so it never had the 480 s of real servers. Duplicates vary widely between runs of one variant.
+These variants kept the 160 s only for a candidate at a camp. [A receiver at a camp needs them too](bugs/camp-fetches-duplicate-copies-of-a-slow-pack.md).
 
 The bound follows from the link's order. Short gaps go first, so each other room can have preceded the waiting one by at most that room's size. The wait may therefore last as long as those bytes take at 32 kbit/s.
 The size is the candidate's statement, which can only delay the fetch from that candidate.

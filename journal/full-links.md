@@ -63,8 +63,8 @@ Release 0.5.0 against `3466145b`, which also has this release's other changes, s
 | `camps` | Over 130, 154.2, over 160 | Over 135, 158.4, over 160 | Beside those runs on 8 threads. A timeout ended four. **No gain,** and the bound of the second seed is 120 s |
 | `long-outage` | 468.1 | 372.5 | One run each at the same time, on four shared threads. The build is that of `3396a2fa`, and its checker found no violation. The bound is 415 s |
 
-Of the first 150 simulated flapping runs with a bound on the contacts, seeds 13 and 115 miss that bound in 0.5.0. Now 80 and 103 miss it too.
-Over seven builds with these changes, seed 103 passed in two and seed 80 in six, without a trend. Their cause is not traced, and 4 against 2 neither shows nor excludes a regression.
+Of the first 150 simulated flapping runs with a bound on the contacts, seeds 13 and 115 miss that bound in 0.5.0. With these changes, 80 and 103 missed it too.
+Over seven builds with these changes, seed 103 passed in two and seed 80 in six, without a trend. The cause in seed 103 was [a shorter stall timeout](bugs/camp-fetches-duplicate-copies-of-a-slow-pack.md), and all four pass with its fix.
 
 ## What failed
 

@@ -7,7 +7,7 @@ public final class FetchPolicy {
     /** No report delays a fetch over an idle link for longer, which leaves half of P4's 60 s to the transfer. */
     static final long MAX_WAIT_MILLIS = 30_000;
 
-    /** The limit over a camp's busy uplink, and for a slow gap on any busy link. A second copy would only delay the first. */
+    /** The limit over a camp's busy link, and for a slow gap on any busy link. A second copy would only delay the first. */
     static final long MAX_BUSY_WAIT_MILLIS = 160_000;
 
     /** The least turn while a slow link is reported. A pack of 4,096 events takes this long at 200 kbit/s. */
@@ -51,7 +51,7 @@ public final class FetchPolicy {
      * @param rank how many servers of this site would fetch over the same link first
      * @param large whether the peer has announced a large gap
      * @param linkBusy whether the link from the peer shows a queue, or the peer's own packs wait for it
-     * @param atCamp whether the peer is at another site of few servers, which divide a thin uplink among many receivers
+     * @param onCampLink whether the peer is at another site, and that site or this one has few servers, which share a thin link
      * @param packIntervalMillis the recent time between two packs of a gap
      */
     public record Situation(
@@ -60,7 +60,7 @@ public final class FetchPolicy {
             int rank,
             boolean large,
             boolean linkBusy,
-            boolean atCamp,
+            boolean onCampLink,
             long periodMillis,
             long packIntervalMillis) {}
 
@@ -78,7 +78,7 @@ public final class FetchPolicy {
         boolean slowLink = situation.report == Report.SLOW_LINK;
         long staggerMillis = situation.rank * (situation.linkBusy ? periodMillis : REPORT_DELAY_MILLIS);
         if (slowLink && situation.linkBusy) {
-            return (situation.atCamp ? MAX_BUSY_WAIT_MILLIS : MAX_WAIT_MILLIS) + staggerMillis;
+            return (situation.onCampLink ? MAX_BUSY_WAIT_MILLIS : MAX_WAIT_MILLIS) + staggerMillis;
         }
         // A relay passes on only whole packs. One more server starts in each turn.
         long turnMillis = Math.max(slowLink ? SLOW_LINK_TURN_MILLIS : periodMillis, 2 * situation.packIntervalMillis);

@@ -19,7 +19,8 @@ public final class FetchScheduler {
     /**
      * A peer without a stream, whose events have been missing since it announced them at {@code missingSinceMillis}.
      *
-     * @param atCamp see {@link Situation#atCamp}
+     * @param atCamp whether the peer is at another site of few servers, which divide a thin uplink among many receivers
+     * @param onCampLink see {@link Situation#onCampLink}
      * @param rank see {@link Situation#rank}
      * @param onlyPath whether no other source can be expected to deliver them
      * @param unusedLink whether the room expects a gap from other sites, and not over the link from this peer
@@ -28,6 +29,7 @@ public final class FetchScheduler {
             FetchSource source,
             Relation relation,
             boolean atCamp,
+            boolean onCampLink,
             int rank,
             long missingSinceMillis,
             boolean onlyPath,
@@ -161,7 +163,7 @@ public final class FetchScheduler {
                                 && estimate.getMissingCount() * eventBytes >= GapSize.LARGE_BYTES
                                 && estimate.estimateRemainingMillis(now) > FetchPolicy.MAX_WAIT_MILLIS),
                 candidate.source.checkLinkBusy(now),
-                candidate.atCamp,
+                candidate.onCampLink,
                 peer.getPeriodMillis(),
                 hasRecentGapPack(now) ? packIntervalMillis : 0);
         boolean largeGap = target != null || (peer.isShared() && now - lastReportMillis < FetchPolicy.MAX_WAIT_MILLIS);

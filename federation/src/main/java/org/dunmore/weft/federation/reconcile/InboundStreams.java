@@ -81,6 +81,11 @@ final class InboundStreams {
         return peer.isShared() && sites.getSiteSize(peer) <= SiteMap.MAX_CAMP_SIZE;
     }
 
+    /** Returns whether {@code peer} is at another site, and that site or this one is a camp. */
+    boolean isOnCampLink(Peer peer) {
+        return isAtRemoteCamp(peer) || (peer.isShared() && sites.getOwnSiteSize() <= SiteMap.MAX_CAMP_SIZE);
+    }
+
     int countServersOnLinkTo(Peer peer) {
         return peer.isShared() ? sites.getOwnSiteSize() : 1;
     }

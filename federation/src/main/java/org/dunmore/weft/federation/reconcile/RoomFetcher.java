@@ -146,6 +146,7 @@ final class RoomFetcher implements Subscription.Listener {
                 source,
                 relation,
                 streams.isAtRemoteCamp(peer),
+                streams.isOnCampLink(peer),
                 relation == Relation.BRIDGE && !gapReported ? Math.min(rank, MAX_BRIDGE_RANK) : rank,
                 getWaitStartMillis(peer, missingSinceMillis),
                 soleContact || (usable && source.hasTarget() && hasSlowStart(peer) && isGapSourceSilent(gapReported)),

@@ -12,7 +12,6 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -52,39 +51,9 @@ class FlappingLinkTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {70, 77, 5})
+    @ValueSource(longs = {70, 77, 5, 13, 103, 115})
     void gapOfARandomRunCrossesAFlappingLinkWithinItsBound(long seed) {
         new FlappingRun(seed, false).runSeed();
-    }
-
-    @Test
-    @DisabledIfSystemProperty(
-            named = "weft.room.version",
-            matches = ".+",
-            disabledReason = "the seeds that fail depend on the room version")
-    @ExpectedToFail(value = "the gap needs more contacts than P4 permits", withExceptions = AssertionError.class)
-    void gapOfSeed115CrossesAFlappingLinkWithinItsBound() {
-        new FlappingRun(115, false).runSeed();
-    }
-
-    @Test
-    @DisabledIfSystemProperty(
-            named = "weft.room.version",
-            matches = ".+",
-            disabledReason = "the seeds that fail depend on the room version")
-    @ExpectedToFail(value = "the gap needs more contacts than P4 permits", withExceptions = AssertionError.class)
-    void gapOfSeed13CrossesAFlappingLinkWithinItsBound() {
-        new FlappingRun(13, false).runSeed();
-    }
-
-    @Test
-    @DisabledIfSystemProperty(
-            named = "weft.room.version",
-            matches = ".+",
-            disabledReason = "the seeds that fail depend on the room version")
-    @ExpectedToFail(value = "the gap needs more contacts than P4 permits", withExceptions = AssertionError.class)
-    void gapOfSeed103CrossesAFlappingLinkWithinItsBound() {
-        new FlappingRun(103, false).runSeed();
     }
 
     @Test
