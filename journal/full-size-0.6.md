@@ -19,7 +19,42 @@ scripts/profile-heal.py run DIRECTORY FILE --hosts LIST --host-index I --dedicat
   --concurrent-fills --max-wait 30 --no-checker --seed N    # and --external-links for remote-federation
 ```
 
-Servers wrote debug logs, and those of a few machines ran a sampling profiler. Machines differ in speed by up to a factor of two. All digests were equal at the end; the checker did not run.
+Machines differ in speed by up to a factor of two, and runs did not alternate with 0.5.0, so small differences mean nothing. The runs for the next table had no profiler, and only `remote-federation` had debug logs and the checker.
+In the earlier runs further below, a few machines ran a sampling profiler, and the heals of 400 servers had debug logs. Those ended with equal digests, without the checker.
+
+## Where the time goes at `d8bafc89`
+
+| | `federation`, seed 7304 | `remote-federation`, seed 7306 |
+|---|---|---|
+| **Heal time**; 0.5.0 | **8.6 s**; 14.6 | **80.1 s**; 195, or 83 without two small rooms |
+| With the former probe | 8.7 s | 80.3 s |
+| The limit | About 1 s: reconnection, and 210,000 events at 2.3 µs | 27 s: 23.5 MB over four links, beside live events at a compressed body + 100 bytes |
+| Servers below | The 150 in the large room | The 24 of the returning site that stored over 100,000 events |
+| Have stored a tenth: half; 90%; the last | 1.1; 2.0; 3.3 s | 25; 29; 34 s |
+| Half | 2.6; 4.3; 5.9 s | 44; 62; 62 s |
+| 95% | 4.4; 5.6; 8.0 s | 57; 79; 79 s |
+| Serve everything | 4.6; 6.1; 8.6 s. Tail 2.5 s | 57; 80; 80 s. No tail |
+| The last client has read the gap | 14 s | 83 s |
+| Event loops until 90%: computing | 52% | 22% |
+| In the kernel, mostly sending and receiving | 3% | 2% |
+| On disk | 0%; the commit thread 3% | 0%; the commit thread 1% |
+| Stopped for a collection | 11% | 3% |
+| Waiting for a core | 15% | 3% |
+| Idle, which is waiting for a source or the link | 19% | 71% |
+| Confirmation in the heal: median; p99 | 5 ms; 234 ms | 4 ms; 114 ms |
+| Delivery within a side in the heal | 175 ms; 4.3 s | 282 ms; 3.1 s |
+| Delivery before any fault | 148 ms; 304 ms. 0.5.0 had 30; 230 | 437 ms; 3.0 s |
+| Handshakes in the heal, median server | 34 | 92; 3,700 for the site |
+| Set-up; peak memory | 49 s; 317 MiB | 202 s; 337 MiB |
+| Checks | Equal digests; no throttle or refusal | No violation in 89 million deliveries |
+
+**Fast links: the last were on slow machines.** The last eight ran for 3.3 to 5.5 s where the median server ran for 2.4, stopped for collections twice to four times as long, and waited for a core for 1 to 3 s. Most were nearly never idle.
+So each needs less work: full collections, which follow from exceeding the memory target, and the import. Before the cut a loop now uses 13% of its core instead of 31%. Batching pays for that with 120 ms in the typical delivery, and its p99 misses the guard of 250 ms.
+
+**Field links: only the withheld rooms got faster.** The rest takes 80 s as it took 83. 74 MB entered the site, which is 87% of its links, for a gap of 23.5 MB, and 33 MB left it.
+The net inflow of payload was about 5 of 8.5 Mbit/s, and at most 3.1 in the first 15 s, in which the site made 2,350 handshakes. The last were the members of the large room, which goes last on a link; all other rooms had ended at 58 s.
+Between the two runs of this scenario, changes of parent fell from 15 to 3 a second, the false MTU limits went, and ranges were scheduled better, which took a simulation of half the size from 51–62 s to 35–43. **None of that moved the real heal time.**
+So that simulation misses what limits this size. The payload alone, at that inflow, is about twice the gap; how much of it is live traffic, control frames and duplicates was not measured on real servers. Measure that first, and then build trunks.
 
 ## `federation` before the work on CPU time
 
@@ -47,3 +82,6 @@ At `1d66670a`, seed 7303, the heal took **80.3 s**. No small room was late: they
 From 75 to 135 s the machines were 50 to 77% idle, waiting for the last joins of a phase. The median server then had 260 connections.
 
 The run's own timeout ended it 80 s into the heal, which had not converged. With 2.5 servers on a thread, loops waited for a core twice as long as they ran. Link updates took 19% of the samples in the heal, and 16% in the set-up.
+
+At `d8bafc89`, seed 7305, the set-up alone took **182 s**. Half of the servers had their first joins at 60 s, 90% at 86 s, and the last at 126 s; the other joins took until 169 s. No server refused or throttled another.
+707 join requests failed and were repeated: the servers logged "not connected" for the named server, and gave up after about 25 s. The cause is not traced, and the earlier run did not count such failures.

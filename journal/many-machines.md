@@ -17,7 +17,32 @@ Nothing since `1b6777a5` had run on more than 48 real servers. On 32 cores, 150 
 | A seed ran out of heap in that set-up. Does a total limit on queued messages let `headroom` run, with and without the power loss? | 72 with 8 cores |
 
 Machines are virtual, with eight AMD EPYC threads. Hypervisors withheld 11 to 56% of the worst machine's time during a heal, so equal runs differ by a factor of two.
-[performance.md](../docs/performance.md) has the figures.
+
+## Figures
+
+Each side has 200,000 new events in one room. Waits lasted 15 to 25 s. *CPU* is that of the median server during the heal, live traffic included.
+
+| Scenario | Commit | Heal, s | Target | Steal | CPU, s | Bytes | Peak MiB | Confirm p99, ms | Delivery p99, s |
+|---|---|---|---|---|---|---|---|---|---|
+| `heal-150`; again with debug logs and a profiler | `d202f780` | **5.2; 9.7** | 2.5 | 21%; 37% | 3.5; 4.1 | 0.87 | 247; 254 | **86; 73** | **4.7; 5.9** |
+| `federation-50` | `1e153857` | 7.2 | | 17% | 4.0 | **1.9** | **271** | **175** | **4.3** |
+| `federation-100` | `1e153857` | 9.3 | | 21% | 5.7 | **3.5** | **284** | **248** | **5.0** |
+| `federation-200` | `1e153857` | 14.0 | | 24% | 7.8 | **2.8** | **321** | **281** | **6.6** |
+| `federation`, 400 servers | `1e153857` | **13.6** | 4 | 46% | 5.6 | **2.6** | **332** | **222** | **5.8** |
+| `remote-federation`, 400 servers | `ec8dcce7`* | **82.8** | 60 | 15% | 23.1 | 1.0 | **360** | **63** | 2.4 |
+
+\* Built from the branch that became this commit.
+
+- `remote-federation` has its own gap, four hostile servers, and eight servers on each machine. The network shaped its links, with an MTU of 1,500 and the installer's initial window (`--external-links`, `--fill-rate 4000`).
+  Its flow floor is 27 s, and P4's bound 90 s. Small rooms took **41 s**, and the set-up 229 s. Before the cut, delivery p99 was **5.9 s**.
+- The checker found no violation in the first `heal-150`, `federation` and `remote-federation`. The other runs compared every room's digests on all servers.
+- **These heals are slower than those of release 0.1.0**, which took 3.6 to 3.9 s for `heal-150`, and 2.9, 4.1, 6.6 and 6.5 s for the four federations, with less steal. The runs did not alternate.
+- Without a fault, `federation` has a confirm p99 of **73 ms** and a delivery p99 of **241 ms**, for targets of 20 and 50 ms. In the cut's first 5 s they are **370 ms** and **1.2 s**.
+- The four federations precede a change that [halved the bytes](#ranges-on-fast-links) of `federation-50`. In four more runs of each version, on busier hosts, that took 12 to 21 s before the change and 9 to 22 s with it.
+- The federation overview of 400 servers takes 0.16 s at its first request during the cut, for a target of 1 s.
+
+**`headroom` does not get through its set-up** on 72 machines, at `13165a36`: a join through a seed got no response in 120 s. So neither its heal nor a power loss in it was measured.
+Release 0.1.0 set it up in 84 s, and had not healed after 303 s, for a target of 60. `federation` needs 13.6 s for a tenth of that gap with twice the CPU for each server.
 
 ## What broke
 
