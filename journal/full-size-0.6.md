@@ -48,7 +48,7 @@ In the earlier runs further below, a few machines ran a sampling profiler, and t
 | Set-up; peak memory | 49 s; 317 MiB | 202 s; 337 MiB |
 | Checks | Equal digests; no throttle or refusal | No violation in 89 million deliveries |
 
-**Fast links: the last were on slow machines.** The last eight ran for 3.3 to 5.5 s where the median server ran for 2.4, stopped for collections twice to four times as long, and waited for a core for 1 to 3 s. Most were nearly never idle.
+**Fast links: the last were on slow machines.** The last eight ran for 3.3 to 5.5 s where the median server ran for 2.4, stopped for collections twice to four times as long, and waited for a core for 1 to 3 s. They were idle for at most 2.4 s.
 So each needs less work: full collections, which follow from exceeding the memory target, and the import. Before the cut a loop now uses 13% of its core instead of 31%. Batching pays for that with 120 ms in the typical delivery, and its p99 misses the guard of 250 ms.
 
 **Field links: only the withheld rooms got faster.** The rest takes 80 s as it took 83. 74 MB entered the site, which is 87% of its links, for a gap of 23.5 MB, and 33 MB left it.
@@ -85,3 +85,20 @@ The run's own timeout ended it 80 s into the heal, which had not converged. With
 
 At `d8bafc89`, seed 7305, the set-up alone took **182 s**. Half of the servers had their first joins at 60 s, 90% at 86 s, and the last at 126 s; the other joins took until 169 s. No server refused or throttled another.
 707 join requests failed and were repeated: the servers logged "not connected" for the named server, and gave up after about 25 s. The cause is not traced, and the earlier run did not count such failures.
+
+## Smaller scenarios against 0.5.0
+
+`99288277` and `d8bafc89` alternated on an otherwise idle machine with 32 AMD EPYC threads, with equal new seeds, `--concurrent-fills --max-wait 8 --no-checker`, and the three scenarios side by side on disjoint threads. That sharing slows `heal-pair`.
+
+| Scenario, threads | Figure | 0.5.0 | `d8bafc89` |
+|---|---|---|---|
+| `remote-site`, 18 | Heal, s | 43.7, 50.4, 37.3 | 42.7, 39.2, 38.3 |
+| | CPU, s | 1,490, 1,514, 1,367 | 1,069, 1,072, 1,033 |
+| | Confirm p99 in the heal, ms | 41, 40, 55 | 26, 23, 26 |
+| | Delivery p99 before the cut, s | 1.5, 2.0, 2.9 | 1.6, 1.7, 5.3 |
+| `heal-pair`, 6 | Heal, s | 2.2, 1.5, 1.6, 1.9, 1.1, 1.2 | 2.4, 1.4, 1.4, 1.6, 1.6, 1.6 |
+| | Peak MiB, median | 238 | 246, and higher for each seed |
+| `ci/hostile`, 8 | Heal, s | 0.6, 0.4, 0.6, 26, 34, 7.5, 18 | 0.6, 36, 16, 5.5, 6.4, 29, 34 |
+| | Delivery p99 before the cut, s | 0.5, 0.7, 1.6, 3.0, 5.6, 4.4, 3.9 | 7.2, 1.5, 3.8, 11.1, 0.7, 7.4, 3.5 |
+
+No heal time differs by more than its range. Beside hostile servers both versions often need 30 s, and the new one may have a worse tail of deliveries.
