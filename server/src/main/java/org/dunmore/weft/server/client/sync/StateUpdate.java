@@ -66,6 +66,10 @@ final class StateUpdate {
     private final Room room;
     private final RoomState target;
 
+    // The frontier and the room's length when target was read. Both can change between the slices of a page.
+    private final int targetFrontier;
+    private final int targetLength;
+
     /**
      * Whether the client may hold events and state that its cursor does not describe, after a loss of data or a rejoin.
      * matrix-js-sdk does not apply a timeline event that it holds, so such a client gets each winner in a state section too.
@@ -88,6 +92,8 @@ final class StateUpdate {
         this.options = options;
         room = reader.getRoom();
         target = reader.getReadableState();
+        targetFrontier = reader.access().getStateFrontier();
+        targetLength = room.getLength();
     }
 
     /** Adds the state below {@code endPosition} that a client with {@code cursor} lacks. */
@@ -190,7 +196,7 @@ final class StateUpdate {
             listEssentialEvents().forEach(event -> addEventBelow(event, endPosition));
         } else if (hasNoCursor) {
             addRange(0, endPosition, StateCategory.values());
-        } else if (cursor.frontier() != reader.access().getStateFrontier()) {
+        } else if (cursor.frontier() != targetFrontier) {
             target.forEachDifference(room.getState(cursor.frontier()), (oldEvent, newEvent) -> {
                 StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
                 if (newEvent == null) {
@@ -222,8 +228,7 @@ final class StateUpdate {
     /** A merge can change the levels and keep their event, and any power levels event in a timeline overwrites merged levels. */
     private void addMergedLevels(RoomCursor.StateCursor cursor, int endPosition) {
         boolean hasCorrection = cursor.correctionPosition() != RoomCursor.NONE;
-        if ((cursor.frontier() == reader.access().getStateFrontier() && !hasCorrection)
-                || !LevelDocument.storesDeltas(room)) {
+        if ((cursor.frontier() == targetFrontier && !hasCorrection) || !LevelDocument.storesDeltas(room)) {
             return;
         }
         StateEvent event = target.get(EventTypes.POWER_LEVELS, "");
@@ -416,11 +421,7 @@ final class StateUpdate {
             }
         });
         return new RoomCursor.StateCursor(
-                reader.access().getStateFrontier(),
-                room.getLength(),
-                correctionPosition,
-                resumePosition,
-                hasAllMembers);
+                targetFrontier, targetLength, correctionPosition, resumePosition, hasAllMembers);
     }
 
     List<RenderedEvent> getRenderedEvents() {

@@ -202,6 +202,34 @@ class SyncTest extends TwoServerRoom {
         assertThat(client.getTexts()).isEqualTo(expected);
     }
 
+    /** {@code SyncBatch.resumePage} reads the clock before each further slice, so the clock starts the heal. */
+    @Test
+    void stateThatAHealDropsBetweenTwoSlicesOfAPageIsRemoved() {
+        creator.setState(room, "m.room.power_levels", "", "{'users':{'" + alice.id() + "':50,'" + bob.id() + "':75}}");
+        healServers();
+        alice.setState(room, "m.room.topic", "", "{'topic':'dropped'}");
+        SyncClient client = new SyncClient(creator, room);
+        bob.setMembership(room, alice, "ban");
+        creator.sendTexts(room, "own", 8000);
+        long nowMillis = west.getMonotonicMillis();
+        west.monotonicClock = () -> {
+            if (StackWalker.getInstance()
+                    .walk(frames ->
+                            frames.anyMatch(frame -> frame.getMethodName().equals("resumePage")))) {
+                west.monotonicClock = () -> nowMillis;
+                west.pullFrom(east, room);
+            }
+            return nowMillis;
+        };
+
+        client.syncOnce();
+        west.pullFrom(east, room);
+        client.catchUp();
+
+        assertThat(creator.get(room, "/state").assertOk().toString()).doesNotContain("dropped");
+        client.assertStateIsCurrent();
+    }
+
     @Test
     void pageHasTheCachedPartOfEvictedHistoryAndEndsBeforeTheRest() {
         SyncClient client = new SyncClient(alice, room);
