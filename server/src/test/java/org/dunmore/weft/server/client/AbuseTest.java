@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.serverlog.LogInbox;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.abuse.AbuseReport;
@@ -100,6 +102,29 @@ class AbuseTest {
                 () -> assertThat(owner.get("/sync").assertOk().toString()).containsOnlyOnce("has reported"));
         assertThat(owner.get(reportsPath).assertOk().findValuesAsString("reason"))
                 .containsExactly("true");
+    }
+
+    @Test
+    void noticeIsSentAgainIfOnlyTheReportReturnsAfterARestore() {
+        MemoryStore backup = server.copyStore();
+        nurse.post(roomPath + "/report", "{'reason':'threats'}").assertOk();
+        federation.awaitAssertions(
+                () -> assertThat(owner.get("/sync").assertOk().toString()).contains("threats"));
+        ApiFixture restored = new ApiFixture(server, backup);
+        ApiFixture.runOnLoop(() -> {
+            restored.addReplacedLog(server.store, restored.store);
+            LogInbox.mergeRecords(restored.gateway.replicatedStore);
+        });
+        User restoredOwner = restored.new User(owner.id, owner.accessToken);
+        ApiFixture.awaitScheduledTasks(1500);
+        federation.awaitAssertions(() ->
+                assertThat(restoredOwner.get("/sync").assertOk().toString()).containsOnlyOnce("has reported the room"));
+
+        restored.gateway.mayLackRows = true;
+        restored.restartServer();
+        restored.gateway.mayLackRows = false;
+        ApiFixture.awaitScheduledTasks(1500);
+        assertThat(restoredOwner.get("/sync").assertOk().toString()).containsOnlyOnce("has reported the room");
     }
 
     @Test

@@ -71,15 +71,21 @@ final class ModeratorNotifier {
 
     private CompletableFuture<Void> sendNotices(AbuseReport report) {
         ReportedRoom room = ReportedRoom.findRoom(context, report);
-        if (room == null || !room.isVerified() || !waitingReports.remove(report) || !queue.needsNotice(report)) {
+        if (room == null || !room.isVerified() || !waitingReports.remove(report)) {
             return CompletableFuture.completedFuture(null);
         }
         List<String> moderatorIds = room.streamModerators()
                 .filter(userId -> Identifiers.isUserOfServer(userId, context.serverName()))
                 .limit(MAX_NOTIFIED_COUNT)
+                .filter(userId -> queue.needsNotice(report, userId))
                 .toList();
         return SlicedLoop.runSteps(
-                        context, moderatorIds, userId -> notices.sendNotice(userId, createNotice(room.room(), report)))
+                        context,
+                        moderatorIds,
+                        userId -> notices.sendNotice(
+                                userId,
+                                createNotice(room.room(), report),
+                                (roomId, eventId) -> queue.recordNotice(report, userId, roomId, eventId)))
                 .thenRun(() -> queue.setFlag(report, ReportQueue.Flag.NOTIFIED))
                 .exceptionally(failure -> {
                     LoggerFactory.getLogger(ModeratorNotifier.class)

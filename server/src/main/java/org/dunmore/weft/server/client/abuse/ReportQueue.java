@@ -7,12 +7,16 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.client.common.SlicedLoop;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The stored reports, by reporter's server and ID. The operator and the moderators each close a report for themselves. */
@@ -37,7 +41,13 @@ public final class ReportQueue {
         }
     }
 
-    private static final List<Flag> NOTICE_FLAGS = List.of(Flag.OPERATOR_ONLY, Flag.NOTIFIED, Flag.CLOSED_BY_MODERATOR);
+    private static final List<Flag> NO_NOTICE_FLAGS = List.of(Flag.OPERATOR_ONLY, Flag.CLOSED_BY_MODERATOR);
+
+    /**
+     * The room ID and event ID of each moderator's notice. A row reaches the replicas before the chunk with that event, so
+     * {@link Flag#NOTIFIED} can survive a data loss that the notice does not.
+     */
+    private static final String NOTICES_PROPERTY = "notices";
 
     private final ServerContext context;
     private final ReplicatedTable table;
@@ -75,20 +85,51 @@ public final class ReportQueue {
                 List.of(Flag.OPERATOR_ONLY, Flag.CLOSED_BY_MODERATOR), report -> roomId.equals(report.roomId()));
     }
 
-    /** Passes {@code listener} each stored report that {@link #needsNotice}, and each that later returns from the server log. */
+    /**
+     * Passes {@code listener} each stored report without {@link Flag#NOTIFIED}, and each report whose notices may be lost:
+     * those stored during a recovery, and those that later return from the server log.
+     */
     void watchUnnotified(Consumer<AbuseReport> listener) {
-        listReports(NOTICE_FLAGS, _ -> true).forEach(listener);
+        boolean mayLackNotices = context.gateway().getServerLog().mayLackRows();
+        listReports(NO_NOTICE_FLAGS, report -> mayLackNotices || !isNotified(report))
+                .forEach(listener);
         table.addReturnListener(key -> {
             ObjectNode row = table.findLocal(key);
-            if (row != null && lacksFlags(row, NOTICE_FLAGS)) {
+            if (row != null && lacksFlags(row, NO_NOTICE_FLAGS)) {
                 listener.accept(parseRow(row));
             }
         });
     }
 
-    boolean needsNotice(AbuseReport report) {
+    /** Returns whether {@code userId} has yet to get a notice of {@code report}, or this disk lacks the notice's event. */
+    boolean needsNotice(AbuseReport report, String userId) {
         ObjectNode row = table.findLocal(createKey(report));
-        return row != null && lacksFlags(row, NOTICE_FLAGS);
+        if (row == null || !lacksFlags(row, NO_NOTICE_FLAGS)) {
+            return false;
+        }
+        JsonNode notice = row.path(NOTICES_PROPERTY).get(userId);
+        if (notice == null) {
+            return !row.has(Flag.NOTIFIED.property);
+        }
+        Room room = context.rooms().findRoom(RoomId.parse(notice.get("room_id").stringValue()));
+        return room == null
+                || room.findPosition(EventId.parse(notice.get("event_id").stringValue())) < 0;
+    }
+
+    void recordNotice(AbuseReport report, String userId, RoomId roomId, EventId eventId) {
+        ObjectNode row = table.findLocal(createKey(report));
+        if (row != null) {
+            row.withObjectProperty(NOTICES_PROPERTY)
+                    .putObject(userId)
+                    .put("room_id", roomId.toString())
+                    .put("event_id", eventId.toString());
+            table.put(row, createKey(report));
+        }
+    }
+
+    private boolean isNotified(AbuseReport report) {
+        ObjectNode row = table.findLocal(createKey(report));
+        return row != null && row.has(Flag.NOTIFIED.property);
     }
 
     private static boolean lacksFlags(ObjectNode row, List<Flag> flags) {
@@ -122,7 +163,7 @@ public final class ReportQueue {
 
     void setFlag(AbuseReport report, Flag flag) {
         ObjectNode row = table.findLocal(createKey(report));
-        if (row != null) {
+        if (row != null && !row.has(flag.property)) {
             table.put(row.put(flag.property, true), createKey(report));
         }
     }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -50,11 +51,20 @@ public final class ServerNotices {
     }
 
     public CompletableFuture<Void> sendNotice(String userId, ObjectNode content) {
+        return sendNotice(userId, content, (_, _) -> {});
+    }
+
+    /** Calls {@code sentListener} in the task that stores the notice, unless {@code userId} is no recipient. */
+    public CompletableFuture<Void> sendNotice(
+            String userId, ObjectNode content, BiConsumer<RoomId, EventId> sentListener) {
         if (!isRecipient.test(userId)) {
             return CompletableFuture.completedFuture(null);
         }
         return rooms.prepareMessage(openRoom(userId).getId())
-                .thenAccept(room -> rooms.authorEvent(room, senderId, EventTypes.MESSAGE, null, content));
+                .thenAccept(room -> sentListener.accept(
+                        room.getId(),
+                        rooms.authorEvent(room, senderId, EventTypes.MESSAGE, null, content)
+                                .getId()));
     }
 
     /** A user who has left the room gets a new one. */
