@@ -30,6 +30,9 @@ A server now fetches from a lazy neighbor that is two periods ahead, if its own 
 
 In `SlowRelayTest`, a site's top server has a twentieth of a core. The others now heal in 2.85 s, where they take 0.92 s without the fault, and 1.41 copies cross the link. With a fourth of a core they take 2.23 s. On links of 2 and 5 Mbit/s no second copy crosses. All are simulated.
 
+The first rule also bypassed relays that paused for 1.7 s, because a pause drains the link's queue: `busy-relays.json` took 1.21 times the permitted bytes, and 0.85 without the rule.
+Idle time now starts when a link was last busy, and a bypass between sites needs a pack in the last period: 0.88, on that one seed. Either condition alone gave 0.98 to 1.0.
+
 **This does not shorten the heal time by itself,** which counts the slow relay too. It serves the users behind it sooner, and takes the sending off that relay.
 
 | Option | Verdict |

@@ -44,6 +44,7 @@ public final class FetchScheduler {
     private long lastReportMillis = Scheduler.DISTANT_PAST;
     private long lastSlowReportMillis = Scheduler.DISTANT_PAST;
     private long importIdleSinceMillis = Scheduler.DISTANT_PAST;
+    private long lastLinkBusyMillis = Scheduler.DISTANT_PAST;
     private long packIntervalMillis;
     private int eventBytes = GapSize.TYPICAL_EVENT_BYTES;
 
@@ -166,6 +167,7 @@ public final class FetchScheduler {
                 candidate.onCampLink,
                 peer.getPeriodMillis(),
                 hasRecentGapPack(now) ? packIntervalMillis : 0);
+        lastLinkBusyMillis = situation.linkBusy() ? now : lastLinkBusyMillis;
         boolean largeGap = target != null || (peer.isShared() && now - lastReportMillis < FetchPolicy.MAX_WAIT_MILLIS);
         boolean relayMayPause =
                 !peer.isOverWan() && (largeGap || now - lastSpuriousFetchMillis < FetchPolicy.MAX_WAIT_MILLIS);
@@ -207,11 +209,17 @@ public final class FetchScheduler {
                 estimate == null ? 0 : estimate.getMissingCount() * eventBytes, candidate.missingSinceMillis);
     }
 
-    /** A relay that has delivered nothing counts as stalled instead. On a long path, pings do not show a full link. */
+    /**
+     * A relay that has delivered nothing counts as stalled instead, and between sites so does one without a pack in the last period.
+     * A paused relay lets the link's queue drain, so idle time starts after {@code lastLinkBusyMillis}. On a long path, pings do not
+     * show a full link.
+     */
     private boolean isRelayLagging(Candidate candidate, FetchTarget target, Situation situation, long now) {
         Peer peer = candidate.source.getPeer();
+        long idleSinceMillis = Math.max(importIdleSinceMillis, lastLinkBusyMillis);
         return reportedGap != null
                 && hasRecentGapPack(now)
+                && (!peer.isShared() || now - lastGapPackMillis < peer.getPeriodMillis())
                 && peer.getMinRoundTripMillis() < MAX_BYPASS_ROUND_TRIP_MILLIS
                 && !candidate.atCamp
                 && (!peer.isShared() || now >= slowFetchBackoff.getEndMillis())
@@ -219,7 +227,7 @@ public final class FetchScheduler {
                 && FetchPolicy.isRelayLagging(
                         situation,
                         reportedGap.estimateMillis(target.getMissingCount(), now),
-                        now - Math.max(importIdleSinceMillis, candidate.missingSinceMillis));
+                        now - Math.max(idleSinceMillis, candidate.missingSinceMillis));
     }
 
     /** A report outlasts its end by a period, because a change of the source interrupts it. */
