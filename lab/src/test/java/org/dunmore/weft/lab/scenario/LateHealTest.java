@@ -62,7 +62,6 @@ class LateHealTest {
     }
 
     @Test
-    @ExpectedToFail(value = "hostile servers take half of the thin link", withExceptions = AssertionError.class)
     void sidesThatOnePairJoinsHealWithinTheirTarget() {
         SweepResult result = SweepResult.simulateNetwork(new ScenarioGenerator(700_180));
 
