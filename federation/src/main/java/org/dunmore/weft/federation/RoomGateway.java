@@ -134,6 +134,23 @@ public interface RoomGateway {
     /** Asks the reachable member servers whether they hold an event, and names those that do, this one included. */
     CompletableFuture<Set<String>> findHolders(RoomId roomId, EventId eventId);
 
+    /** Returns how far room batches have carried this server's own event at {@code position} toward {@code serverName}. */
+    default BatchProgress getBatchProgress(Room room, int position, String serverName) {
+        return BatchProgress.NONE;
+    }
+
+    /** The progress of an event on the path through homes. */
+    enum BatchProgress {
+        /** No batch is due, because the room's links deliver the event or that server takes no batches. */
+        NONE,
+        /** It is only on this server. */
+        WAITING,
+        /** A home has said that it holds the event's batch. */
+        AT_HOME,
+        /** That server has signed a receipt for the batch, or has named the event or a descendant. */
+        DELIVERED
+    }
+
     /** The catch-ups of all rooms together. */
     enum CatchUpState {
         NONE,

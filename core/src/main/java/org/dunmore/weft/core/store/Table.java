@@ -48,6 +48,12 @@ public enum Table {
     REGISTER_OPERATIONS(0x24, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     REGISTER_RESOLUTIONS(0x25, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
 
+    // Room batches: 0x2C-0x2D
+    /** The unacknowledged room batches of this server. An erasure, a removal or a room's deletion voids their queue. */
+    ROOM_BATCHES(0x2C, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),
+    /** The position below which each member holds this server's events. It is only a hint. */
+    BATCH_CURSORS(0x2D, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
+
     // Urgent messages: 0x2E-0x2F
     URGENT_MESSAGES(0x2E, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     ACKNOWLEDGEMENTS(0x2F, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
