@@ -71,7 +71,7 @@ public final class JoinFetcher {
     /** How long after its request, or its last new event, a join waits for a source that does not answer at all. */
     private static final long SILENT_SOURCE_TIMEOUT_MILLIS = 15_000;
 
-    /** The same for a source that has answered a dial, as an overloaded one does, and for the directory of a new server. */
+    /** The same for a source that has answered a dial, as an overloaded one does, or has failed none, and for the directory of a new server. */
     private static final long SLOW_SOURCE_TIMEOUT_MILLIS = 50_000;
 
     private static final long STALL_TIMEOUT_MILLIS = 15_000;
@@ -502,9 +502,11 @@ public final class JoinFetcher {
         }
 
         private boolean mayRetry() {
+            // A peer without a failed dial may still wait for its first one, which a full link paces.
             boolean anyAnswered = anyTransferBroke
                     || anyBusySource
-                    || unreachedPeers.stream().anyMatch(peer -> peer.getLastReachedMillis() >= requestMillis);
+                    || unreachedPeers.stream()
+                            .anyMatch(peer -> peer.getLastReachedMillis() >= requestMillis || !peer.isUnreachable());
             return !unreachedPeers.isEmpty()
                     && !forbiddenByNamedServer
                     && !isLastServer()

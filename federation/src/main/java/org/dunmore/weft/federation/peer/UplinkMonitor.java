@@ -171,10 +171,13 @@ final class UplinkMonitor {
                 || getOverloadDelayMillis(peer, now) > 0;
     }
 
-    /** Returns the queue delay to the site of {@code peer} if a heal has overloaded its link, whatever other links show, or 0. */
+    /**
+     * Returns the queue delay to the site of {@code peer} if a heal has overloaded its link, whatever other links show, or 0.
+     * At a near site, such a delay is that of one server without CPU time.
+     */
     long getOverloadDelayMillis(Peer peer, long now) {
         samplePeers(now);
-        return isHealing(now) && now - firstRecoveryMillis < MAX_OVERLOAD_MILLIS
+        return isHealing(now) && now - firstRecoveryMillis < MAX_OVERLOAD_MILLIS && !nearSites.contains(peer.getSite())
                 ? overloadDelays.getOrDefault(peer.getSite(), 0L)
                 : 0;
     }
