@@ -70,8 +70,11 @@ public final class Database implements AutoCloseable {
     /** Bounds the time for which {@link #readAllRows} keeps RocksDB from deleting obsolete files. */
     private static final int SCAN_STEP_BYTES = 256 << 10;
 
-    /** The most that a purge must copy before it deletes files: one compaction, or a blob file of data format 6. */
-    private static final long PURGE_STEP_BYTES = 256 << 20;
+    /** The most that a purge must copy before it deletes files: one compaction, or a value file of data format 8. */
+    private static final long PURGE_STEP_BYTES = 64 << 20;
+
+    /** A purge stops at this much free space, which flushes need. */
+    private static final long PURGE_RESERVE_BYTES = 12 << 20;
 
     private static final String BACKGROUND_ERRORS = "rocksdb.background-errors";
     private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -272,7 +275,7 @@ public final class Database implements AutoCloseable {
                 mirror.setReduced(true);
             }
             rocks.flush(flush);
-            deleteObsoleteFiles(0);
+            deleteObsoleteFiles(Set.of());
             mirror.writeMissingParity(freeBytes);
         } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot write to " + directory, e);
@@ -407,14 +410,14 @@ public final class Database implements AutoCloseable {
     }
 
     /**
-     * Rewrites all files, so that none holds a value that was overwritten or deleted before the call. Blocks, but writes go
+     * Rewrites each file that holds a value that was overwritten or deleted before the call. Blocks, but writes go
      * on meanwhile. A checkpoint within its lifetime keeps its files: see {@link #awaitCheckpointRelease}.
      */
     public void purgeDeletedData() {
         purgeDeletedData(Long.MAX_VALUE);
     }
 
-    /** {@code maxWindowBytes} limits the window of {@link TableRewriter#rewriteFiles}, which otherwise follows the free space. */
+    /** {@code maxWindowBytes} limits a step of {@link BlobMover#replaceFiles}, which otherwise follows the free space. */
     void purgeDeletedData(long maxWindowBytes) {
         purgeLock.lock();
         try {
@@ -422,21 +425,27 @@ public final class Database implements AutoCloseable {
             // A compaction that meets damage stops all writes.
             repairFiles();
             long stepBytes = Math.min(measureDataBytes(), PURGE_STEP_BYTES);
-            long requiredBytes = getPurgeReserveBytes() + stepBytes;
-            if (mirrored && !mirror.isReduced() && getFreeBytes() < requiredBytes + stepBytes) {
+            if (mirrored && !mirror.isReduced() && getFreeBytes() < GroupCommitter.RESUME_BYTES + 2 * stepBytes) {
                 mirror.setReduced(true);
             }
-            if (getFreeBytes() < requiredBytes) {
-                throw new IOException("the rewrite needs " + (requiredBytes >> 20) + " MiB of free space");
-            }
-            int endFileNumber;
+            Map<Integer, Long> lengthsByNumber;
             synchronized (this) {
-                endFileNumber = valueLog.startFile();
+                valueLog.startFile();
+                lengthsByNumber = valueLog.measureFiles();
             }
-            new ValueMover(this).replaceFiles(endFileNumber);
-            // The window and its mirror leave half of the free space to new messages.
-            new TableRewriter(this, rocks, directory).rewriteFiles(Math.min(maxWindowBytes, getFreeBytes() / 4));
-            deleteObsoleteFiles(endFileNumber);
+            ValueMover valueMover = new ValueMover(this, lengthsByNumber);
+            valueMover.replaceFiles();
+            TableCompactor compactor = new TableCompactor(this, rocks);
+            compactor.compactAllTables();
+            new BlobMover(this, rocks, directory, compactor).replaceFiles(maxWindowBytes);
+            if (valueMover.getRequiredBytes() > 0) {
+                valueMover.replaceFiles();
+            }
+            deleteObsoleteFiles(Set.of());
+            if (valueMover.getRequiredBytes() > 0) {
+                throw new IOException("the rewrite needs "
+                        + ((valueMover.getRequiredBytes() + PURGE_RESERVE_BYTES >> 20) + 1) + " MiB of free space");
+            }
         } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot purge deleted data from " + directory, e);
         } finally {
@@ -460,18 +469,37 @@ public final class Database implements AutoCloseable {
         if (mirrored) {
             mirror.writeBackCopies();
         }
-        if (getFreeBytes() < getPurgeReserveBytes()) {
-            throw new IOException("free space fell below " + (getPurgeReserveBytes() >> 20)
+        if (marker != null && getFreeBytes() < PURGE_RESERVE_BYTES) {
+            throw new IOException("free space fell below " + (PURGE_RESERVE_BYTES >> 20)
                     + " MiB during the rewrite; a running backup may keep the old files on the disk");
         }
     }
 
-    /** Flushes the write-ahead log, and deletes the value files below {@code endFileNumber}, which must hold no current value. */
-    void deleteValueFiles(int endFileNumber) throws IOException, RocksDBException {
+    /** Returns the bytes that a purge may copy now. Only a serving database has a marker, and needs a reserve. */
+    long getPurgeSpareBytes() {
+        // An eighth is left for parity.
+        return Math.max(0, getFreeBytes() - (marker == null ? 0 : PURGE_RESERVE_BYTES)) / 8 * 7;
+    }
+
+    /** Writes those of {@code writes} again that no commit has superseded, which moves their values to new files. */
+    synchronized void rewriteCurrentValues(List<Write> writes) {
+        writeBatch(
+                writes.stream()
+                        .filter(write -> Arrays.equals(write.value(), get(write.key())))
+                        .toList(),
+                false);
+    }
+
+    /** Flushes the write-ahead log, and deletes the value files with {@code numbers}, which must hold no current value. */
+    void deleteValueFiles(Set<Integer> numbers) throws IOException, RocksDBException {
         long errorCount = rocks.getLongProperty(BACKGROUND_ERRORS);
         try (FlushOptions flush = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
             synchronized (this) {
-                writeBatch(valueLog.createRecordDeletions(endFileNumber), true);
+                writeBatch(
+                        numbers.stream()
+                                .map(number -> new Write(Table.VALUE_FILES.createKey(number), null))
+                                .toList(),
+                        true);
                 rocks.flush(flush);
             }
         }
@@ -483,7 +511,7 @@ public final class Database implements AutoCloseable {
             }
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
-        deleteObsoleteFiles(endFileNumber);
+        deleteObsoleteFiles(numbers);
     }
 
     /** Blocks until no checkpoint keeps files from before the call, and throws if one is still in use after a few seconds. */
@@ -735,12 +763,12 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Deletes the value files below {@code endFileNumber}, abandoned checkpoints, and the copies of obsolete files. */
-    private void deleteObsoleteFiles(int endFileNumber) throws IOException {
+    /** Deletes the value files with {@code valueFileNumbers}, abandoned checkpoints, and the copies of obsolete files. */
+    private void deleteObsoleteFiles(Set<Integer> valueFileNumbers) throws IOException {
         deletionLock.writeLock().lock();
         try {
             synchronized (this) {
-                valueLog.deleteFilesBelow(endFileNumber);
+                valueLog.deleteFiles(valueFileNumbers);
                 checkpoints.deleteAbandoned();
             }
             StoreRebuild.deleteReplacedFiles(directory);
@@ -752,15 +780,12 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Only a serving database has a marker, and needs a reserve for new messages. */
-    private long getPurgeReserveBytes() {
-        return marker == null ? 0 : GroupCommitter.RESUME_BYTES;
-    }
-
     private long measureDataBytes() throws RocksDBException {
         return rocks.getLongProperty("rocksdb.live-sst-files-size")
                 + rocks.getLongProperty("rocksdb.live-blob-file-size")
-                + valueLog.getTotalBytes();
+                + valueLog.measureFiles().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
     }
 
     /** Without CURRENT, RocksDB would create a new one, and at the next start delete every table as obsolete. */

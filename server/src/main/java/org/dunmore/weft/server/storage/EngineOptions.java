@@ -15,9 +15,6 @@ import org.rocksdb.WALRecoveryMode;
 
 /** The settings of one RocksDB instance, and the native objects that they own. */
 final class EngineOptions implements AutoCloseable {
-    /** The share of the blob files, oldest first, that an ordinary compaction rewrites. */
-    static final double BLOB_AGE_CUTOFF = 0.05;
-
     // Native memory is at most MEMTABLE_BYTES x MAX_MEMTABLE_COUNT + BLOCK_CACHE_BYTES, plus indexes and filters.
     static final int MEMTABLE_BYTES = 4 << 20;
     private static final int MAX_MEMTABLE_COUNT = 3;
@@ -26,7 +23,10 @@ final class EngineOptions implements AutoCloseable {
     /** Larger values go to blob files, which compaction does not rewrite. */
     private static final int MIN_BLOB_BYTES = 4096;
 
-    /** A purge frees space only in whole files. */
+    /** A compaction fits on a full disk, and one of a few changed rows skips the tables between them. */
+    private static final int MAX_COMPACTION_BYTES = 24 << 20;
+
+    /** Only a purge frees the space of a dead blob, and only in whole files. */
     private static final int BLOB_FILE_BYTES = 16 << 20;
 
     /**
@@ -99,13 +99,12 @@ final class EngineOptions implements AutoCloseable {
                 .setLevel0FileNumCompactionTrigger(CompactionDeferral.NORMAL_TRIGGER)
                 .setLevel0SlowdownWritesTrigger(CompactionDeferral.DEFERRED_TRIGGER + CompactionDeferral.NORMAL_TRIGGER)
                 .setTargetFileSizeBase(8 << 20)
+                .setMaxCompactionBytes(MAX_COMPACTION_BYTES)
                 .setMaxBytesForLevelBase(32 << 20)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setEnableBlobFiles(true)
                 .setMinBlobSize(MIN_BLOB_BYTES)
                 .setBlobFileSize(BLOB_FILE_BYTES)
-                .setEnableBlobGarbageCollection(true)
-                .setBlobGarbageCollectionAgeCutoff(BLOB_AGE_CUTOFF)
                 .setAllowFAllocate(false)
                 .setBytesPerSync(Writeback.SLICE_BYTES)
                 .setStrictBytesPerSync(true)

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -30,10 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class RowSalvage {
     /** Under this prefix, which no {@link Table} has, the target keeps the {@link Provenance} of each key. */
     private static final int PROVENANCE_PREFIX = 0xFE;
-
-    private static final int BLOB_FILE_HEADER_BYTES = 30;
-    private static final int BLOB_HEADER_BYTES = 32;
-    private static final int BLOB_CHECKED_HEADER_BYTES = 24;
 
     /** Any version of these rows is safe, because events are checked against their IDs. */
     private static final List<Table> EVENT_TABLES = List.of(Table.SEGMENTS, Table.LONG_TEXTS, Table.TEXT_BLOCKS);
@@ -191,7 +185,8 @@ final class RowSalvage {
         if (row.type() == RowVersion.BLOB_INDEX) {
             ByteReader index = new ByteReader(row.value(), 1, row.value().length);
             String name = String.format(Locale.ROOT, "%06d.blob", index.readVarlong());
-            RowVersion blob = readBlob(name, index.readVarlong() - row.key().length - BLOB_HEADER_BYTES);
+            RowVersion blob = openBlobFile(name)
+                    .readRecord(index.readVarlong() - row.key().length - BlobReader.RECORD_HEADER_BYTES);
             return blob != null && blob.type() == RowVersion.VALUE && Arrays.equals(blob.key(), row.key())
                     ? blob.value()
                     : null;
@@ -208,35 +203,15 @@ final class RowSalvage {
 
     /** A blob file repeats the keys, so its events survive the table that refers to them. */
     private void copyEventBlobs(String name) {
-        long offset = BLOB_FILE_HEADER_BYTES;
-        for (RowVersion blob = readBlob(name, offset); blob != null; blob = readBlob(name, offset)) {
-            byte[] key = blob.key();
-            if (blob.type() == RowVersion.VALUE && EVENT_TABLES.stream().anyMatch(table -> table.containsKey(key))) {
-                copyIfUncertain(blob);
-            }
-            offset += BLOB_HEADER_BYTES + key.length + blob.value().length;
-        }
+        openBlobFile(name)
+                .streamRecords()
+                .filter(blob -> blob.type() == RowVersion.VALUE
+                        && EVENT_TABLES.stream().anyMatch(table -> table.containsKey(blob.key())))
+                .forEach(this::copyIfUncertain);
     }
 
-    /** Returns a version that is older than any in a table: a deletion if its content is damaged, or null if its header is. */
-    private @Nullable RowVersion readBlob(String name, long offset) {
-        ByteBuffer header =
-                ByteBuffer.wrap(readRange(name, offset, BLOB_HEADER_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
-        if (header.limit() < BLOB_HEADER_BYTES
-                || header.getInt(BLOB_CHECKED_HEADER_BYTES)
-                        != LogFileCheck.computeChecksum(header.array(), 0, BLOB_CHECKED_HEADER_BYTES)) {
-            return null;
-        }
-        int keyLength = header.getInt(0);
-        int length = keyLength + header.getInt(Long.BYTES);
-        byte[] content = Arrays.copyOf(readRange(name, offset + BLOB_HEADER_BYTES, length), length);
-        boolean isIntact =
-                header.getInt(BLOB_HEADER_BYTES - Integer.BYTES) == LogFileCheck.computeChecksum(content, 0, length);
-        return new RowVersion(
-                Arrays.copyOf(content, keyLength),
-                -1,
-                isIntact ? RowVersion.VALUE : RowVersion.DELETION,
-                Arrays.copyOfRange(content, keyLength, length));
+    private BlobReader openBlobFile(String name) {
+        return new BlobReader((offset, maxLength) -> readRange(name, offset, maxLength));
     }
 
     private byte[] readFile(String name) {

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.FileOutputStream;
@@ -9,13 +11,16 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.config.DurableFiles;
@@ -27,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * checksum in software each time. It holds a {@link ValueReference} in place of the value, and the length of each file in
  * {@link Table#VALUE_FILES}. A value is durable before its reference is written. See journal/import-redesign.md.
  *
- * <p>Any thread may call {@link #readValue}, {@link #listFileNames} and {@link #getTotalBytes}. The caller serializes all other calls.
+ * <p>Any thread may call {@link #readValue}, {@link #listFileNames} and {@link #measureFiles}. The caller serializes all other calls.
  */
 final class ValueLog implements AutoCloseable {
     static final String FILE_EXTENSION = "values";
@@ -37,7 +42,10 @@ final class ValueLog implements AutoCloseable {
 
     static final int MIN_VALUE_BYTES = 4096;
     private static final Pattern FILE_NAME = Pattern.compile("([1-9][0-9]{0,8})\\." + FILE_EXTENSION);
-    private static final int TARGET_FILE_BYTES = 64 << 20;
+
+    /** A purge copies a whole file to drop one value, and must do that on a full disk. */
+    private static final int TARGET_FILE_BYTES = 16 << 20;
+
     private static final int BUFFER_BYTES = 128 << 10;
 
     private final Path directory;
@@ -49,8 +57,8 @@ final class ValueLog implements AutoCloseable {
 
     private int activeLength;
 
-    /** This instance has deleted the files below this number. Guarded by {@link #filesByNumber}, as file offsets are. */
-    private int minNumber;
+    /** The files that this instance has deleted. Guarded by {@link #filesByNumber}, as file offsets are. */
+    private final BitSet deletedNumbers = new BitSet();
 
     /** {@code appendListener} receives the name of each file that has grown. */
     ValueLog(Path directory, Consumer<String> appendListener) {
@@ -85,8 +93,8 @@ final class ValueLog implements AutoCloseable {
 
     /** Deletes the files that a crash left without a record in {@link Table#VALUE_FILES}. */
     void deleteUnrecordedFiles() throws IOException {
-        List<Path> recordedPaths =
-                filesByNumber.keySet().stream().map(this::getPath).toList();
+        Set<Path> recordedPaths =
+                filesByNumber.keySet().stream().map(this::getPath).collect(Collectors.toSet());
         for (Path path : DataFile.VALUES.listFiles(directory)) {
             if (!recordedPaths.contains(path)) {
                 Files.delete(path);
@@ -117,12 +125,12 @@ final class ValueLog implements AutoCloseable {
         }
     }
 
-    /** Returns null if {@link #deleteFilesBelow} has deleted the file, so that the key has a newer value. */
+    /** Returns null if {@link #deleteFiles} has deleted the file, so that the key has a newer value. */
     byte @Nullable [] readValue(ValueReference reference) throws IOException {
         RandomAccessFile file = filesByNumber.get(reference.fileNumber());
         byte[] value = new byte[reference.length()];
         synchronized (filesByNumber) {
-            if (reference.fileNumber() < minNumber) {
+            if (deletedNumbers.get(reference.fileNumber())) {
                 return null;
             }
             if (file == null) {
@@ -142,28 +150,19 @@ final class ValueLog implements AutoCloseable {
         return value;
     }
 
-    /** Directs later values to a new file, and returns its number. */
-    int startFile() {
+    /** Directs later values to a new file. */
+    void startFile() {
         activeLength = 0;
-        return ++activeNumber;
+        activeNumber++;
     }
 
-    /** Returns the writes that remove the files below {@code number} from {@link Table#VALUE_FILES}. */
-    List<Write> createRecordDeletions(int number) {
-        return filesByNumber.headMap(number).keySet().stream()
-                .map(oldNumber -> new Write(Table.VALUE_FILES.createKey(oldNumber), null))
-                .toList();
-    }
-
-    /** No current reference may point into the files below {@code number}. */
-    void deleteFilesBelow(int number) throws IOException {
-        synchronized (filesByNumber) {
-            minNumber = number;
-        }
-        for (Map.Entry<Integer, RandomAccessFile> entry :
-                filesByNumber.headMap(number).entrySet()) {
-            entry.getValue().close();
-            filesByNumber.remove(entry.getKey());
+    /** No current reference may point into the files with {@code numbers}. */
+    void deleteFiles(Set<Integer> numbers) throws IOException {
+        for (int number : numbers) {
+            synchronized (filesByNumber) {
+                deletedNumbers.set(number);
+            }
+            requireNonNull(filesByNumber.remove(number)).close();
         }
         deleteUnrecordedFiles();
         DurableFiles.syncPath(directory);
@@ -182,10 +181,10 @@ final class ValueLog implements AutoCloseable {
     }
 
     /** A file that a concurrent purge has deleted counts as empty. */
-    long getTotalBytes() {
+    Map<Integer, Long> measureFiles() {
         return filesByNumber.keySet().stream()
-                .mapToLong(number -> getPath(number).toFile().length())
-                .sum();
+                .collect(Collectors.toMap(
+                        number -> number, number -> getPath(number).toFile().length()));
     }
 
     @Override

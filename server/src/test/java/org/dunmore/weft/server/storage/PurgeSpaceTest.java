@@ -1,8 +1,11 @@
 package org.dunmore.weft.server.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -11,9 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.storage.Database.Write;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each file has values of all rooms, so a rewrite in the order of the keys would free none before its end. */
 class PurgeSpaceTest {
@@ -51,6 +56,59 @@ class PurgeSpaceTest {
             for (int index = 0; index < valueCount; index++) {
                 assertThat(database.get(createKey(index)))
                         .isEqualTo(index % ROOM_COUNT == 0 ? null : createValue(index, valueKib));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {32, 256})
+    void purgeRewritesOnlyTheFileOfADeletedValue(int valueKib) throws IOException {
+        int valueCount = 48 * 1024 / valueKib;
+        try (Database database = new Database(directory)) {
+            for (int index = 0; index < valueCount; index++) {
+                database.writeBatch(List.of(new Write(createKey(index), createValue(index, valueKib))), false);
+            }
+            database.purgeDeletedData();
+            List<String> initialNames = DataFile.listAllNames(directory);
+            database.purgeDeletedData();
+            assertThat(DataFile.listAllNames(directory))
+                    .containsAll(
+                            initialNames.stream().filter(Mirror::isBulkFile).toList());
+
+            database.writeBatch(List.of(new Write(createKey(valueCount / 2), null)), false);
+            database.purgeDeletedData();
+
+            List<String> remainingNames = DataFile.listAllNames(directory);
+            assertThat(initialNames.stream()
+                            .filter(name -> DataFile.BLOB.matchesName(name) || DataFile.VALUES.matchesName(name)))
+                    .hasSizeGreaterThan(2)
+                    .filteredOn(name -> !remainingNames.contains(name))
+                    .hasSize(1);
+            String deletedText = new String(createValue(valueCount / 2, valueKib), 0, 32, ISO_8859_1);
+            for (Path file : FileFault.listFilesAndCopies(directory)) {
+                assertThat(Files.readString(file, ISO_8859_1).contains(deletedText))
+                        .as("%s", file)
+                        .isFalse();
+            }
+        }
+    }
+
+    @Test
+    void purgeDropsTheKeyOfADeletionThatOverlapsNoTable() throws IOException {
+        byte[] key = Table.PROFILES.startKey().writeString("deleted-key").toByteArray();
+        try (Database database = new Database(directory)) {
+            database.purgeDeletedData();
+            database.writeBatch(List.of(new Write(key, key)), false);
+            database.writeBatch(List.of(new Write(key, null)), false);
+
+            database.purgeDeletedData();
+
+            for (Path file : FileFault.listFilesAndCopies(directory)) {
+                if (!file.getFileName().toString().startsWith("MANIFEST")) {
+                    assertThat(Files.readString(file, ISO_8859_1).contains("deleted-key"))
+                            .as("%s", file)
+                            .isFalse();
+                }
             }
         }
     }
