@@ -76,6 +76,7 @@ import org.dunmore.weft.federation.recovery.SalvageImporter;
 import org.dunmore.weft.federation.relay.Relays;
 import org.dunmore.weft.federation.report.ReportExchange;
 import org.dunmore.weft.federation.report.UserDirectory;
+import org.dunmore.weft.federation.runtime.DiskState;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.serverlog.LogHost;
@@ -448,6 +449,10 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public void onSynced(long token) {
         scheduler.completeSync(token);
+    }
+
+    public DiskState getDiskState() {
+        return scheduler.getDisk();
     }
 
     @Override

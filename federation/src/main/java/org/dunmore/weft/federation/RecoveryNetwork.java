@@ -63,7 +63,7 @@ record RecoveryNetwork(Scheduler scheduler, PeerManager peers, Replicator replic
 
     @Override
     public boolean isStorageAvailable() {
-        return peers.isStorageAvailable();
+        return peers.isStorageAvailable() && !scheduler.getDisk().isShortOfSpace();
     }
 
     @Override

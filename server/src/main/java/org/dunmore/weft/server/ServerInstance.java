@@ -16,6 +16,7 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.recovery.DataLoss;
+import org.dunmore.weft.federation.runtime.DiskState;
 import org.dunmore.weft.server.admin.AdminApi;
 import org.dunmore.weft.server.admin.AdminContext;
 import org.dunmore.weft.server.admin.DiskBudget;
@@ -33,6 +34,7 @@ import org.dunmore.weft.server.storage.DataOwner;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.DiskRepair;
 import org.dunmore.weft.server.storage.GroupCommitter;
+import org.dunmore.weft.server.storage.SpaceLevel;
 import org.dunmore.weft.server.storage.StorageException;
 import org.dunmore.weft.server.transport.EmbeddedTlsSession;
 import org.dunmore.weft.server.transport.FederationTls;
@@ -58,6 +60,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     private final EventLoop eventLoop;
     private final GroupCommitter committer;
     private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+    private DiskState diskState = new DiskState();
     private @Nullable ProtocolDriver driver;
     private @Nullable MediaApi mediaApi;
     private @Nullable ListenAddresses addresses;
@@ -114,15 +117,23 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     }
 
     @Override
+    public void onBacklogReduced() {
+        onWritten();
+    }
+
+    @Override
     public void onAvailabilityChanged(boolean available) {
-        if (available) {
+        SpaceLevel level = committer.getSpaceLevel();
+        if (level == SpaceLevel.AMPLE) {
             LOG.info("data_directory has free space again; accepting messages");
         } else {
+            SpaceLevel lostLevel = available ? SpaceLevel.AMPLE : SpaceLevel.RESERVED;
             LOG.error(
-                    "data_directory has less than {} MiB free; refusing messages until {} MiB are free",
-                    GroupCommitter.RESERVE_BYTES >> 20,
-                    GroupCommitter.RESUME_BYTES >> 20);
+                    "data_directory is short of space; refusing {} until {} MiB are free",
+                    available ? "other servers' events" : "messages",
+                    lostLevel.getResumeBytes() >> 20);
         }
+        diskState.setSpace(level != SpaceLevel.AMPLE, committer.permitsCleanup());
         if (driver != null) {
             driver.setStorageAvailable(available);
         }
@@ -210,8 +221,10 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                     node.setPollDelayMillis(pollInterval.getPeerDelayMillis());
                 })
                 .startSampling();
-        if (!committer.isStorageAvailable()) {
-            onAvailabilityChanged(false);
+        diskState = node.getDiskState();
+        diskState.setBacklogCheck(committer::hasBacklog);
+        if (committer.getSpaceLevel() != SpaceLevel.AMPLE) {
+            onAvailabilityChanged(committer.isStorageAvailable());
         }
         ServerContext context = new ServerContext(
                 config,

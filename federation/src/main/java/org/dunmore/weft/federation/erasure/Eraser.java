@@ -91,10 +91,11 @@ public final class Eraser {
         this.gateway = gateway;
         this.views = views;
         quarantineMillis = quarantine.toMillis();
-        timers = new StoredTimers(context, storageAvailable, gateway.getRecovery()::isLossSuspected);
+        BooleanSupplier permitsCleanup = context.scheduler().getDisk().createCleanupCheck(storageAvailable);
+        timers = new StoredTimers(context, permitsCleanup, gateway.getRecovery()::isLossSuspected);
         timeouts = new TopLevelTimeouts(
                 context, pulls, topLevelServers, timers, quarantineMillis, this::streamQueuedRedactions);
-        jobs = new BackgroundJobs(context.scheduler(), storageAvailable);
+        jobs = new BackgroundJobs(context.scheduler(), permitsCleanup);
         confirmer = new ProofPublisher(
                 context,
                 gateway,
@@ -120,7 +121,7 @@ public final class Eraser {
         context.rooms().setImportedProofListener(republisher::addEntry);
         new ProofApplier(context, views, republisher).startApplying(jobs);
         new OperatorErasures(context.rooms(), jobs, this::eraseForOperator).startErasing(context.store());
-        receivedProofs = new ReceivedProofs(context, republisher, storageAvailable);
+        receivedProofs = new ReceivedProofs(context, republisher, permitsCleanup);
         ProofIndex index = new ProofIndex(context);
         ProofAnnouncer announcer = new ProofAnnouncer(context, pulls, jobs, index, views, topLevelServers);
         notices = new LegacyNotices(context, gateway, outbox, jobs, index, announcer);

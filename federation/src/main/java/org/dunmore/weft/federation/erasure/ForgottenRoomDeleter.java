@@ -23,10 +23,11 @@ import org.dunmore.weft.federation.gateway.OwnEventDelivery;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 
-/** Replaces each room that nobody has needed from this server for a whole quarantine with a {@link RoomTombstone}. */
+/** Replaces each room that nobody needs from this server with a {@link RoomTombstone}: after a quarantine, or at once if space is short. */
 public final class ForgottenRoomDeleter {
     private static final long MIN_CHECK_INTERVAL_MILLIS = 1000;
     private static final long MAX_CHECK_INTERVAL_MILLIS = 600_000;
+    private static final long SHORT_SPACE_INTERVAL_MILLIS = 3000;
 
     /** After this running time, the own events that a new copy lacks count as lost, and the server may fork its chain. */
     private static final long RETURN_TIMEOUT_MILLIS = Eraser.DEFAULT_QUARANTINE.toMillis();
@@ -57,6 +58,7 @@ public final class ForgottenRoomDeleter {
     private final long quarantineMillis;
     private final Usage usage;
     private final Alarm alarm;
+    private boolean isPassQueued;
 
     ForgottenRoomDeleter(
             NodeContext context,
@@ -72,7 +74,10 @@ public final class ForgottenRoomDeleter {
         this.topLevelServers = topLevelServers;
         this.quarantineMillis = quarantineMillis;
         this.usage = usage;
-        alarm = new Alarm(context.scheduler(), () -> jobs.addJob(new Pass()));
+        alarm = new Alarm(context.scheduler(), () -> {
+            isPassQueued = true;
+            jobs.addJob(new Pass());
+        });
     }
 
     void startDeleting() {
@@ -80,11 +85,24 @@ public final class ForgottenRoomDeleter {
                 .addListener(
                         Table.ROOM_TOMBSTONES,
                         key -> context.rooms().reloadTombstone(RoomId.read(new ByteReader(key, 1, key.length))));
+        context.scheduler().getDisk().setShortageListener(() -> {
+            if (!isPassQueued) {
+                schedulePass();
+            }
+        });
         schedulePass();
     }
 
+    private boolean isShortOfSpace() {
+        return context.scheduler().getDisk().isShortOfSpace();
+    }
+
     private void schedulePass() {
-        alarm.wakeAfter(Math.clamp(quarantineMillis / 10, MIN_CHECK_INTERVAL_MILLIS, MAX_CHECK_INTERVAL_MILLIS));
+        isPassQueued = false;
+        alarm.wakeAfter(Math.clamp(
+                quarantineMillis / 10,
+                MIN_CHECK_INTERVAL_MILLIS,
+                isShortOfSpace() ? SHORT_SPACE_INTERVAL_MILLIS : MAX_CHECK_INTERVAL_MILLIS));
     }
 
     /** Removes the tombstone of a room whose new copy has all own events, or has waited for them until the timeout. */
@@ -104,7 +122,7 @@ public final class ForgottenRoomDeleter {
             timers.stopTimer(timerKey);
             return false;
         }
-        return timers.measureElapsedMillis(timerKey) >= quarantineMillis;
+        return timers.measureElapsedMillis(timerKey) >= quarantineMillis || isShortOfSpace();
     }
 
     /** The key includes the length, so any new event restarts the timer, also a join and a leave between two passes. */
@@ -122,7 +140,8 @@ public final class ForgottenRoomDeleter {
 
     /** Unlike a use of the room, these conditions do not restart its timer. A lost row may show that the room is in use. */
     private boolean mayReceiveEvents(Room room) {
-        return gateway.hasPendingEvents(room.getId())
+        // Pending events cannot arrive while space is short.
+        return (gateway.hasPendingEvents(room.getId()) && !isShortOfSpace())
                 || gateway.getServerLog().mayRowsReturn()
                 || !gateway.getRecovery().isReady(room.getId())
                 || gateway.getRecovery().mayLackEvents(room.getId());

@@ -17,7 +17,7 @@ public final class RoomSweeper {
 
     private RoomSweeper(NodeContext context, BooleanSupplier storageAvailable) {
         this.context = context;
-        this.storageAvailable = storageAvailable;
+        this.storageAvailable = context.scheduler().getDisk().createCleanupCheck(storageAvailable);
         alarm = new Alarm(context.scheduler(), this::runSlice);
     }
 

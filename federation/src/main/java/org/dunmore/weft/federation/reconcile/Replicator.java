@@ -190,9 +190,10 @@ public final class Replicator {
     }
 
     private void handleStorageChanged() {
-        if (peers.isStorageAvailable() != shared.isStorageAvailable()) {
-            shared.storageOutageEndMillis =
-                    peers.isStorageAvailable() ? context.scheduler().getNow() : Scheduler.NEVER;
+        boolean isAvailable =
+                peers.isStorageAvailable() && !context.scheduler().getDisk().isShortOfSpace();
+        if (isAvailable != shared.isStorageAvailable()) {
+            shared.storageOutageEndMillis = isAvailable ? context.scheduler().getNow() : Scheduler.NEVER;
             List.copyOf(replicas.values()).forEach(RoomReplica::handleStorageChanged);
         }
     }

@@ -97,7 +97,7 @@ public final class RoomReplica {
                 sendLimit,
                 packs,
                 new ForkFloods(room, context.store(), scheduler),
-                peers::isStorageAvailable);
+                shared::isStorageAvailable);
         directSenders = new DirectSenders(local);
         timer = new UpdateTimer(scheduler, this::updateLinks);
         importer = new RoomImporter(local, refreshBudget, () -> owner.mayAuthor(room));

@@ -36,6 +36,7 @@ public final class Scheduler {
     private final PriorityQueue<Timer> timers = new PriorityQueue<>((a, b) ->
             a.dueMillis != b.dueMillis ? Long.compare(a.dueMillis, b.dueMillis) : Long.compare(a.order, b.order));
     private final ArrayDeque<Runnable> syncActions = new ArrayDeque<>();
+    private final DiskState disk = new DiskState();
     private List<Effect> effects = new ArrayList<>();
     private IntSupplier workerCount = () -> 0;
     private long timerCount;
@@ -48,6 +49,10 @@ public final class Scheduler {
     public Scheduler(TimeSource time, RandomGenerator random) {
         this.time = time;
         this.random = random;
+    }
+
+    public DiskState getDisk() {
+        return disk;
     }
 
     public long getNow() {

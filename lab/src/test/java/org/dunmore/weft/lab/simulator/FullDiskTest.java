@@ -42,6 +42,39 @@ class FullDiskTest {
     }
 
     @Test
+    void serverThatIsShortOfSpaceSendsItsOwnEventsAndStoresNoOthers() {
+        Fixture fixture = Fixture.createFixture(2);
+        SimulatedServer server = fixture.getServer(1);
+        server.getNode().getDiskState().setSpace(true, true);
+        server.getProcess().setStorageAvailable(true);
+
+        EventId remoteId = fixture.sendMessage(0);
+        fixture.awaitEvent(0, fixture.sendMessage(1));
+        fixture.simulation().runFor(60_000);
+
+        assertThat(fixture.hasEvent(1, remoteId)).isFalse();
+        server.getNode().getDiskState().setSpace(false, true);
+        server.getProcess().setStorageAvailable(true);
+        fixture.awaitConvergence(0, 1);
+    }
+
+    @Test
+    void gapWaitsWhileTheDiskHasABacklog() {
+        Fixture fixture = Fixture.createFixture(2);
+        fixture.splitNetwork(1);
+        EventId lastId = writeBacklog(fixture, 0);
+        fixture.simulation().runFor(20_000);
+        fixture.getServer(1).getNode().getDiskState().setBacklogCheck(() -> true);
+
+        fixture.simulation().getNetwork().healNetwork();
+        fixture.simulation().runFor(20_000);
+
+        assertThat(fixture.hasEvent(1, lastId)).isFalse();
+        fixture.getServer(1).getNode().getDiskState().setBacklogCheck(() -> false);
+        fixture.awaitEvent(1, lastId);
+    }
+
+    @Test
     void hubKeepsRelaying() {
         Simulation simulation = new Simulation(1, 3);
         simulation.disableEventChecks();

@@ -9,10 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.federation.archive.Archives;
+import org.dunmore.weft.federation.runtime.DiskState;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.room.TransactionSweep;
 import org.dunmore.weft.server.client.search.BlockFilters;
 import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.SpaceLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,7 +91,7 @@ public final class DiskBudget {
                 usedBytes + database.countUnmirroredBytes() < computeDefaultBudgetBytes(usedBytes));
     }
 
-    Report collectReport() {
+    Report collectReport(DiskState diskState) {
         long usedBytes = measureUsedBytes();
         long budgetBytes = computeBudgetBytes(usedBytes);
         long evictedCount = context.rooms().getRooms().stream()
@@ -104,6 +106,11 @@ public final class DiskBudget {
                             permitsEviction()
                                     ? obstacle
                                     : "nothing is evicted, because storage.archives names fewer than two servers"));
+        }
+        if (diskState.isShortOfSpace() && context.commitGate().isStorageAvailable()) {
+            problems.add(
+                    "The disk is nearly full. Its last space is reserved for this server's users, so events of other servers are refused until %d MiB are free."
+                            .formatted(SpaceLevel.AMPLE.getResumeBytes() >> 20));
         }
         if (isMirrorSuspended) {
             problems.add(SUSPENDED_MIRROR_PROBLEM);

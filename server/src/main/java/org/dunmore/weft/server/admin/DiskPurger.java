@@ -25,6 +25,15 @@ final class DiskPurger {
     /** Leaves time within a day for the hourly check to repeat a failed purge. */
     private static final int PURGE_INTERVAL_HOURS = 20;
 
+    /** With less free space, the deletion of a room starts a purge. */
+    private static final long LOW_SPACE_BYTES = 1L << 30;
+
+    /** A room with fewer events takes under 4 MiB. */
+    private static final int MIN_DELETED_EVENT_COUNT = 64;
+
+    /** The pause between two purges for deleted rooms, as a multiple of the duration of the first. */
+    private static final int PAUSE_FACTOR = 4;
+
     private static final int POLL_MILLIS = 50;
 
     /** A peer's flood of erasure events must not block a backup or a purge. */
@@ -34,6 +43,8 @@ final class DiskPurger {
     private final KeyValueStore store;
     private final EventLoop eventLoop;
     private CompletableFuture<Void> lastPurge = CompletableFuture.completedFuture(null);
+    private boolean hasDeletedRoom;
+    private boolean isFreeingSpace;
 
     DiskPurger(AdminContext context) {
         this.context = context;
@@ -46,6 +57,29 @@ final class DiskPurger {
             storeSchedule(context.server().time().getWallMillis(), 0);
         }
         var _ = eventLoop.scheduleWithFixedDelay(this::purgeIfDue, 10, 3600, TimeUnit.SECONDS);
+        context.server().rooms().addDeletionListener(room -> {
+            if (room.getLength() >= MIN_DELETED_EVENT_COUNT
+                    && context.database().getFreeBytes() < LOW_SPACE_BYTES) {
+                hasDeletedRoom = true;
+                eventLoop.execute(this::freeDeletedRooms);
+            }
+        });
+    }
+
+    private void freeDeletedRooms() {
+        if (!hasDeletedRoom || isFreeingSpace) {
+            return;
+        }
+        hasDeletedRoom = false;
+        isFreeingSpace = true;
+        long startNanos = System.nanoTime();
+        Runnable endPause = () -> {
+            isFreeingSpace = false;
+            freeDeletedRooms();
+        };
+        var _ = purgeDisk().whenComplete((_, _) -> {
+            var _ = eventLoop.schedule(endPause, PAUSE_FACTOR * (System.nanoTime() - startNanos), TimeUnit.NANOSECONDS);
+        });
     }
 
     /** Completes when the eraser has handled the stored events, or after {@code timeoutMillis}. */

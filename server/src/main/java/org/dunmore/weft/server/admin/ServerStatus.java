@@ -118,7 +118,7 @@ public record ServerStatus(
                 describeRecovery(node.getRecovery().getStatus()),
                 ServerLogReport.collectReport(context),
                 node.getMailbox().getStatus(),
-                context.diskBudget().collectReport(),
+                context.diskBudget().collectReport(node.getDiskState()),
                 peers.stream()
                         .map(peer -> describePeer(peer, sample, overviewRows.get(peer.name()), context))
                         .sorted(Comparator.comparing(PeerRow::name))

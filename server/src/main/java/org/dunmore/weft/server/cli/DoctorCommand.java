@@ -34,7 +34,7 @@ import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.HttpsCredentials;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.Database;
-import org.dunmore.weft.server.storage.GroupCommitter;
+import org.dunmore.weft.server.storage.SpaceLevel;
 import org.dunmore.weft.server.transport.TcpOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -239,7 +239,8 @@ final class DoctorCommand implements Callable<Integer> {
             printFinding(
                     Level.ERROR,
                     "disk",
-                    free + "; messages are refused until " + (GroupCommitter.RESUME_BYTES >> 20) + " MiB are free");
+                    free + "; messages are refused until " + (SpaceLevel.RESERVED.getResumeBytes() >> 20)
+                            + " MiB are free");
         }
     }
 

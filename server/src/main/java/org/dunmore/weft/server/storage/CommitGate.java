@@ -15,6 +15,11 @@ public interface CommitGate {
     /** Returns false while the disk is nearly full. Requests that would write must then be refused. */
     boolean isStorageAvailable();
 
+    /** Returns whether a request that can free space may write, as it may on most full disks. */
+    default boolean permitsCleanup() {
+        return isStorageAvailable();
+    }
+
     /**
      * Returns the handler for an unexpected exception of the task that starts now, which must be called before that task
      * ends. If the task has written by then, none of its writes is committed, and the server reloads.

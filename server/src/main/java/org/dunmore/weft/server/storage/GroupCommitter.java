@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupCommitter implements CommitGate, AutoCloseable {
     /** Below this much free space the server refuses new data, so that flushes and compactions still succeed. */
-    public static final long RESERVE_BYTES = 64 << 20;
+    public static final long RESERVE_BYTES = SpaceLevel.RESERVED.getMinBytes();
 
-    /** The free space at which it accepts data again. The gap keeps availability from oscillating. */
-    public static final long RESUME_BYTES = 96 << 20;
+    /** The free space at which it accepts all data again. Joins and copies for peers leave this much. */
+    public static final long RESUME_BYTES = SpaceLevel.AMPLE.getResumeBytes();
 
     /** Writes that nobody waits for are committed at this interval, or once they reach {@link #EAGER_BATCH_BYTES}. */
     private static final int TICK_MILLIS = 250;
@@ -35,6 +35,8 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
 
     /** With this much waiting behind a running commit, the event loop blocks until the disk has taken that commit. */
     private static final int MAX_PENDING_BYTES = 4 << 20;
+
+    private static final long SLOW_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final CompletableFuture<Void> DURABLE = CompletableFuture.completedFuture(null);
 
@@ -56,7 +58,8 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     private @Nullable Commit runningCommit;
     private boolean checkScheduled;
     private boolean tickScheduled;
-    private boolean storageAvailable;
+    private boolean isDiskSlow;
+    private SpaceLevel spaceLevel;
     private @Nullable RuntimeException failure;
 
     public GroupCommitter(Database database, EventLoop eventLoop, Listener listener) {
@@ -79,7 +82,7 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
                 abortCommits(new IllegalStateException("internal error in a task that changes the store", cause));
             }
         });
-        storageAvailable = database.getFreeBytes() >= RESERVE_BYTES;
+        spaceLevel = SpaceLevel.AMPLE.selectNextLevel(database.getFreeBytes());
         var _ = eventLoop.scheduleWithFixedDelay(this::checkFreeSpace, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -112,7 +115,21 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
 
     @Override
     public boolean isStorageAvailable() {
-        return storageAvailable && failure == null;
+        return spaceLevel.permitsMessages() && failure == null;
+    }
+
+    @Override
+    public boolean permitsCleanup() {
+        return spaceLevel != SpaceLevel.EXHAUSTED && failure == null;
+    }
+
+    public SpaceLevel getSpaceLevel() {
+        return spaceLevel;
+    }
+
+    /** Returns whether bulk writers should wait for {@link Listener#onBacklogReduced}. On a fast disk, one batch may wait for another. */
+    public boolean hasBacklog() {
+        return pendingBytes >= EAGER_BATCH_BYTES || (isDiskSlow && runningCommit != null && runningCommit.isLarge());
     }
 
     @Override
@@ -193,11 +210,10 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     }
 
     private void checkFreeSpace() {
-
-        boolean available = database.getFreeBytes() >= (storageAvailable ? RESERVE_BYTES : RESUME_BYTES);
-        if (available != storageAvailable) {
-            storageAvailable = available;
-            listener.onAvailabilityChanged(available);
+        SpaceLevel level = spaceLevel.selectNextLevel(database.getFreeBytes());
+        if (level != spaceLevel) {
+            spaceLevel = level;
+            listener.onAvailabilityChanged(level.permitsMessages());
         }
     }
 
@@ -207,9 +223,16 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
         }
         List<Write> writes = store.copyWrites();
         boolean sync = !waiters.isEmpty();
-        Commit commit = new Commit(writes, sync ? writeCount : durableWriteCount, new CompletableFuture<>());
+        Commit commit = new Commit(
+                writes,
+                pendingBytes >= ValueLog.MIN_BATCH_BYTES,
+                sync ? writeCount : durableWriteCount,
+                new CompletableFuture<>());
         runningCommit = commit;
         pendingBytes = 0;
+        if (commit.isLarge()) {
+            listener.onBacklogReduced();
+        }
         commitThread.execute(() -> {
             long startNanos = System.nanoTime();
             try {
@@ -238,6 +261,9 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
             abortCommits((RuntimeException) requireNonNull(e.getCause()));
             return;
         }
+        if (commit.isLarge()) {
+            isDiskSlow = commit.durationNanos().join() > SLOW_COMMIT_NANOS;
+        }
         commitCount++;
         runningCommit = null;
         store.removeCommitted(commit.writes());
@@ -246,6 +272,9 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
             waiters.remove().future().complete(null);
         }
         startCommitIfDue();
+        if (commit.isLarge()) {
+            listener.onBacklogReduced();
+        }
     }
 
     /** Receives notifications on the event loop. */
@@ -253,6 +282,10 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
         /** Called inside every put and delete, so it may only schedule work. */
         void onWritten();
 
+        /** Called when {@link #hasBacklog} may have become false. */
+        default void onBacklogReduced() {}
+
+        /** Called at each change of {@link #getSpaceLevel}, with the result of {@link #isStorageAvailable}. */
         void onAvailabilityChanged(boolean available);
 
         /** Called once. Nothing is committed afterwards; the owner must rebuild all state from the database. */
@@ -261,5 +294,6 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
 
     private record Waiter(long writeCount, CompletableFuture<Void> future) {}
 
-    private record Commit(List<Write> writes, long durableWriteCount, CompletableFuture<Long> durationNanos) {}
+    private record Commit(
+            List<Write> writes, boolean isLarge, long durableWriteCount, CompletableFuture<Long> durationNanos) {}
 }

@@ -68,6 +68,7 @@ final class ApiFixture implements TimeSource, CommitGate {
 
     InetAddress clientAddress = InetAddress.getLoopbackAddress();
     boolean storageAvailable = true;
+    boolean hasCleanupReserve;
     List<String> pushGateways = List.of();
     List<ApplicationService> applicationServices = List.of();
     ClientServices clientServices = ClientServices.NONE;
@@ -185,6 +186,11 @@ final class ApiFixture implements TimeSource, CommitGate {
             @Override
             public boolean isStorageAvailable() {
                 return ApiFixture.this.isStorageAvailable() && rooms.equals(instanceRooms);
+            }
+
+            @Override
+            public boolean permitsCleanup() {
+                return hasCleanupReserve || isStorageAvailable();
             }
         };
     }

@@ -156,6 +156,19 @@ class SendTest {
     }
 
     @Test
+    void fullDiskAcceptsRedactionsLeavesAndForgetting() {
+        String eventId = bo.sendText(roomId, "text").getString("event_id");
+        server.storageAvailable = false;
+        bo.post(roomPath + "/leave", "{}").assertError(507, "ORG.DUNMORE.WEFT_DISK_FULL");
+        server.hasCleanupReserve = true;
+
+        bo.sendText(roomId, "more").assertError(507, "ORG.DUNMORE.WEFT_DISK_FULL");
+        bo.put(roomPath + "/redact/" + eventId + "/1", "{}").assertOk();
+        bo.post(roomPath + "/leave", "{}").assertOk();
+        bo.post(roomPath + "/forget", "{}").assertOk();
+    }
+
+    @Test
     void sendsAreRateLimitedForEachUser() {
         server.restartServer(ServerConfig.Registration.CLOSED, true);
         IntStream.range(0, 100).forEach(_ -> bo.sendText(roomId, "burst").assertOk());

@@ -135,6 +135,12 @@ public final class SessionRouter {
     /** Throws {@link MatrixException} if the disk is full or the user has exceeded the rate limit. */
     public void admitWrite(Session session) {
         ClientErrors.requireStorage(context);
+        admitCleanup(session);
+    }
+
+    /** Like {@link #admitWrite}, for a request that can free space, and so may use a full disk's reserve. */
+    public void admitCleanup(Session session) {
+        ClientErrors.requireCleanupStorage(context);
         if (isRateLimited(session)) {
             writeLimiter.acquirePermit(session.userId());
         }

@@ -24,6 +24,13 @@ public final class ClientErrors {
         }
     }
 
+    /** Like {@link #requireStorage}, for a request that can free space. */
+    public static void requireCleanupStorage(ServerContext context) {
+        if (!context.commitGate().permitsCleanup()) {
+            throw createDiskFullError("the server's disk is full");
+        }
+    }
+
     private static MatrixException createDiskFullError(String cause) {
         return new MatrixException(
                 507,

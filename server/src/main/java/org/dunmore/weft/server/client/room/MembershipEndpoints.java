@@ -59,14 +59,16 @@ public final class MembershipEndpoints {
                 "/rooms/{roomId}/join",
                 (request, session) -> joinRoom(request, session, RoomAccess.parseRoomId(request), List.of()));
         routes.addAsyncWriteRoute("POST", "/knock/{roomId}", this::sendKnock);
-        routes.addAsyncWriteRoute("POST", "/rooms/{roomId}/leave", (request, session) -> {
+        routes.addAsyncRoute("POST", "/rooms/{roomId}/leave", (request, session) -> {
+            routes.admitCleanup(session);
             RoomId roomId = RoomAccess.parseRoomId(request);
             String reason = parseReason(request);
             return admissions.withdrawKnock(roomId, session.userId())
                     ? CompletableFuture.completedFuture(Response.EMPTY_OBJECT)
                     : memberships.leaveRoom(roomId, session.userId(), reason).thenApply(_ -> Response.EMPTY_OBJECT);
         });
-        routes.addWriteRoute("POST", "/rooms/{roomId}/forget", (request, session) -> {
+        routes.addRoute("POST", "/rooms/{roomId}/forget", (request, session) -> {
+            routes.admitCleanup(session);
             memberships.forgetRoom(RoomAccess.parseRoomId(request), session.userId());
             return Response.EMPTY_OBJECT;
         });

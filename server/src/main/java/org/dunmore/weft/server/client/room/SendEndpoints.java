@@ -118,7 +118,11 @@ public final class SendEndpoints {
                 return createResponse(room.getEvent(position));
             }
             StoredEvent event = transactions.runTransaction(room, transaction, getStableBody(request, type), () -> {
-                routes.admitWrite(session);
+                if (type.equals(EventTypes.REDACTION)) {
+                    routes.admitCleanup(session);
+                } else {
+                    routes.admitWrite(session);
+                }
                 if (request.getQueryBoolean(UNLESS_ENCRYPTED_PARAMETER)) {
                     requireUnencryptedRoom(rooms.getJoinedRoom(room.getId(), session.userId()));
                 }
