@@ -79,7 +79,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [room-version-3](room-version-3.md): The corrections of the registers' readings, and the enumeration that checked them.
 - [client-levels](client-levels.md): Serving and accepting whole power levels although events store deltas.
 - [released-resolvers](released-resolvers.md): Faster heals for rooms of the released versions, with unchanged results.
-- [room-upgrades](room-upgrades.md): Room upgrades that work in a split.
+- [room-upgrades](room-upgrades.md): Room upgrades that work in a split. **Partly superseded** by [separate-replacements](separate-replacements.md).
+- [separate-replacements](separate-replacements.md): Copying a room's state once, in place of reconciling two rooms.
 - [view-rules](view-rules.md): Redactions, seals and labels are evaluated when reading.
 - [invites](invites.md): Declines that fetch nothing, and invites that follow the merged state.
 - [unprovable-removals](unprovable-removals.md): Leaving a room after a removal that nobody can prove.

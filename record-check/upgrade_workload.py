@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import functools
+import json
+import re
 import time
 from typing import Any, Iterator
 
@@ -10,12 +12,14 @@ from checker import Checker
 from connection import Json, quote_segment, wait_until
 from workload import Plants, Session, Workload
 
+NOTICE_FILTER = json.dumps({"room": {"timeline": {"types": ["m.room.message"], "limit": 100}, "state": {"types": []}}})
+
 # The versions whose state is not made of registers.
 RESOLVED_VERSIONS = ("12", "org.dunmore.weft.1")
 
 
 class UpgradeWorkload(Workload):
-    """Rooms of each version that are upgraded during the faults, beside bans, promotions, leaves and messages."""
+    """Rooms of each version that are upgraded during the faults, beside bans, demotions, leaves and messages."""
 
     name = "upgrades"
 
@@ -40,7 +44,7 @@ class UpgradeWorkload(Workload):
                 preset="private_chat" if is_private else "public_chat",
                 invite=[session.user_id for session in members[1:] + targets] * is_private,
                 power_level_content_override={
-                    "users": {member.user_id: 100 for member in members[1:3]},
+                    "users": {member.user_id: 100 for member in members[1:3]} | {targets[1].user_id: 25},
                     "events": {"m.room.tombstone": 100},
                 },
             )
@@ -60,7 +64,7 @@ class UpgradeWorkload(Workload):
             actions = [
                 ("upgrade", members[0], None),
                 ("ban", members[1], targets[0]),
-                ("promote", members[2], targets[1]),
+                ("demote", members[2], targets[1]),
                 ("leave", targets[2], targets[2]),
             ]
             actions += [("upgrade", members[1], None)] * (self.random.random() < 0.4)
@@ -81,13 +85,13 @@ class UpgradeWorkload(Workload):
             "target": target and target.user_id,
             "start_time": self.get_time(),
         }
-        if kind == "promote" and target:
+        if kind == "demote" and target:
             status, response = session.retry_request("GET", f"{prefix}/state/m.room.power_levels/")
             if status == 200:
                 status, response = session.retry_request(
                     "PUT",
                     f"{prefix}/state/m.room.power_levels/",
-                    response | {"users": response["users"] | {target.user_id: 25}},
+                    response | {"users": response["users"] | {target.user_id: 0}},
                 )
         else:
             status, response = session.retry_request(
@@ -120,6 +124,7 @@ class UpgradeWorkload(Workload):
             view.setdefault("old", {"levels": view["levels"], "memberships": view["memberships"]})
             if not (room_id := state.get(("m.room.tombstone", ""), {}).get("replacement_room")):
                 break
+        view["noticed_ids"] = self.list_noticed_ids(session)
         view["alias_room_id"] = session.send_request("GET", "/directory/room/" + quote_segment(room["alias"]))[1].get(
             "room_id"
         )
@@ -127,6 +132,16 @@ class UpgradeWorkload(Workload):
             session.send_request("GET", f"/user/{session.user_id}/rooms/{view['room_id']}/tags")[1].get("tags", {})
         )
         return view
+
+    @staticmethod
+    def list_noticed_ids(session: Session) -> list[str]:
+        """Returns the targets that a server notice to the user names as missing from a replacement."""
+        status, response = session.send_request("GET", "/sync?filter=" + quote_segment(NOTICE_FILTER))
+        rooms = response.get("rooms", {}).get("join", {}).values() if status == 200 else []
+        texts = [event["content"].get("body", "") for room in rooms for event in room["timeline"]["events"]]
+        return [
+            user_id for text in texts if "was replaced by" in text for user_id in re.findall(r"@target[^\s,)]+", text)
+        ]
 
     def read_final(self) -> None:
         def is_settled() -> bool:
@@ -144,6 +159,8 @@ class UpgradeWorkload(Workload):
     def list_differences(room: Json) -> Iterator[tuple[Any, ...]]:
         if len({view["room_id"] for view in room["final"].values()}) > 1:
             yield "U1_members_in_different_rooms", {user_id: view["path"] for user_id, view in room["final"].items()}
+        # A restriction that follows the tombstone, or cannot be repeated, must be named in a notice.
+        noticed_ids = {user_id for view in room["final"].values() for user_id in view["noticed_ids"]}
         for user_id, view in room["final"].items():
             if any(view["memberships"].get(member) != "join" for member in room["members"]):
                 yield "U2_member_not_moved", user_id, view["path"], view["memberships"]
@@ -151,7 +168,14 @@ class UpgradeWorkload(Workload):
             if view["topic"] != room["topic"] or view["join_rule"] != ("invite" if room["is_private"] else "public"):
                 yield "U3_setting_not_copied", user_id, view["topic"], view["join_rule"]
             for target, membership in view["old"]["memberships"].items():
-                if (membership == "ban") != (view["memberships"].get(target) == "ban"):
+                is_banned = view["memberships"].get(target) == "ban"
+                if (
+                    membership != "ban"
+                    and is_banned
+                    or membership == "ban"
+                    and not is_banned
+                    and target not in noticed_ids
+                ):
                     yield "U4_ban_not_copied", user_id, target, membership, view["memberships"].get(target), view[
                         "path"
                     ]
@@ -160,6 +184,7 @@ class UpgradeWorkload(Workload):
                 if (
                     target.startswith("@target")
                     and view["levels"].get(target, 0) != view["old"]["levels"].get(target, 0)
+                    and target not in noticed_ids
                     and room["version"] not in RESOLVED_VERSIONS
                 ):
                     yield "U5_level_not_copied", user_id, target, view["levels"], view["old"]["levels"], view["path"]
@@ -191,6 +216,7 @@ class UpgradeWorkload(Workload):
                         action["kind"] == "upgrade"
                         and len(view["path"]) == 1
                         or action["kind"] == "ban"
+                        and view["old"]["memberships"].get(action["target"]) != "ban"
                         and view["memberships"].get(action["target"]) != "ban"
                     )
                 ):
@@ -208,6 +234,7 @@ class UpgradeWorkload(Workload):
                 "levels": {},
                 "alias_room_id": "!new",
                 "tags": ["u.kept"],
+                "noticed_ids": [],
                 "old": {"memberships": {}, "levels": {}},
             }
             data["rooms"].append(

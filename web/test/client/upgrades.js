@@ -60,6 +60,33 @@ test("pages follow an upgrade in a split, and keep drafts and concurrent message
   assert.equal(await page.locator("#room-list .room").count(), 1);
 });
 
+test("an edit that is concurrent with an upgrade is unread in the old room, also after a reload", async (context) => {
+  const [owner, member] = await pages.registerUsers(0, 1);
+  const roomId = await createRoom(owner, { name: "Valves" }, member);
+  const report = await member.sendText(roomId, "Two are open");
+  const page = await pages.openRoom(owner, "Valves", DESKTOP);
+  await findMessage(page, "Two are open").waitFor();
+  await page.locator("#room-list .count").waitFor({ state: "detached" });
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await owner.callApi("POST", `/rooms/${roomId}/upgrade`, { new_version: "org.dunmore.weft.3" });
+  await page.locator(".predecessor").waitFor();
+  await member.callApi("PUT", `/rooms/${roomId}/send/m.room.message/edit`, {
+    msgtype: "m.text",
+    body: "* Three are open",
+    "m.new_content": { msgtype: "m.text", body: "Three are open" },
+    "m.relates_to": { rel_type: "m.replace", event_id: report },
+  });
+
+  pages.cluster.runCommand("heal");
+  await page.locator(".predecessor").getByText("1 unread message").waitFor();
+  await page.reload();
+  await page.locator("#room-list .count").waitFor();
+  await page.locator("#room-list .room", { hasText: "earlier chat" }).click();
+  await findMessage(page, "Three are open").first().waitFor();
+  await page.locator("#room-list .count").waitFor({ state: "detached" });
+});
+
 test("promotions on both sides of a split stay, and the sender of a canceled ban is told", async (context) => {
   const [owner, admin, west, east] = await pages.registerUsers(0, 1, 0, 1);
   const options = {

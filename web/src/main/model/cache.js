@@ -50,7 +50,7 @@ export function saveRoom(room) {
       ...STATE_TYPES.flatMap((type) => room.state.listEvents(type)),
       ...listMembers([ownUserId, ...room.heroIds]),
     ],
-    unreadCount: room.unread.count,
+    unreadCount: room.unread.serverCount,
     lastArrival: room.unread.lastArrival,
   });
 }
@@ -77,7 +77,7 @@ export function loadRooms() {
       // Earlier releases cached reactions as rows.
       room.timeline.events = room.timeline.events.filter((event) => event.type !== REACTION_TYPE);
       room.network.cachedHolders = entry.holders;
-      room.unread.count = entry.unreadCount;
+      room.unread.serverCount = entry.unreadCount;
       room.unread.lastArrival = entry.lastArrival;
       room.late.arrivalTimesById = new Map(entry.arrivalTimes);
       room.reactions.listsByTargetId = new Map(entry.reactions);

@@ -164,6 +164,7 @@ class Store {
     this.knocks.startRequest(this.rooms);
     this.search?.startRequest();
     for (const room of this.rooms.values()) {
+      if (this.hasSynced && room.section === "join" && this.upgrades.findSuccessor(room)) room.unread.trackEdits();
       room.unread.sendPendingReceipt();
       room.seen.sendPendingReports();
     }

@@ -17,8 +17,9 @@ const REQUEST_INTERVAL_MILLIS = 1000;
  * An edit needs a receipt too, although the server does not count it.
  */
 export class UnreadTracker {
-  /** The server's count. */
-  count = 0;
+  /** The server's count, which omits edits. */
+  serverCount = 0;
+  #countsEdits = false;
   /** The event that this server received last. */
   lastArrival = { eventId: "", index: -1 };
   /** The message above which the timeline shows its "new messages" line. */
@@ -46,6 +47,16 @@ export class UnreadTracker {
     this.#room = room;
   }
 
+  get count() {
+    return this.serverCount + (this.#countsEdits ? this.#messages.filter(isEdit).length : 0);
+  }
+
+  /** Call it for a replaced room, which is listed only while it has unread messages. Nothing else would show a late edit. */
+  trackEdits() {
+    this.#countsEdits = true;
+    this.#listTask.startIfStale(() => this.#loadMessages());
+  }
+
   resetDivider() {
     this.dividerId = "";
     this.#hasCaughtUp = false;
@@ -60,19 +71,21 @@ export class UnreadTracker {
    * @param {number | undefined} count
    */
   applySync(events, count) {
-    const previousCount = this.count;
-    this.count = count ?? this.count;
+    const previousCount = this.serverCount;
+    this.serverCount = count ?? this.serverCount;
     for (const event of events) {
       const index = getArrivalIndex(event);
       if (index <= this.lastArrival.index) continue;
       this.lastArrival = { eventId: event.event_id, index };
       if (isMessage(event) && event.sender !== ownUserId) this.#addMessage(event);
     }
-    if (this.count > previousCount && this.#readIndex >= this.lastArrival.index) {
+    if (this.serverCount > previousCount && this.#readIndex >= this.lastArrival.index) {
       // Arrival indexes have decreased, so the server's disk was restored.
       this.#readIndex = -1;
       this.markStale();
-    } else if (this.#hasAllMessages ? this.count < countOriginals(this.#messages) : this.count < previousCount) {
+    } else if (
+      this.#hasAllMessages ? this.serverCount < countOriginals(this.#messages) : this.serverCount < previousCount
+    ) {
       this.markStale();
     }
   }
@@ -185,7 +198,7 @@ export class UnreadTracker {
     const events = [...this.#seenEventsById.values()].filter(
       (event) => isMessage(event) && !isRedacted(event) && getArrivalIndex(event) >= minIndex,
     );
-    return this.count > 0 && countOriginals(events) >= this.count;
+    return this.serverCount > 0 && countOriginals(events) >= this.serverCount;
   }
 
   /** Returns the unseen message that arrived last. One outside the timeline's window is late, or arrived before it. */
@@ -228,6 +241,7 @@ export class UnreadTracker {
     if (!isInOrder || this.#listTask.isRunning) this.markStale();
     this.#hasAllMessages &&= this.#messages.length < this.#listLimit;
     if (this.#hasAllMessages) this.#messages.push(event);
+    else if (this.#countsEdits && isEdit(event)) this.markStale();
   }
 
   /** @param {number} readIndex the arrival index up to which messages are read */
@@ -248,7 +262,7 @@ export class UnreadTracker {
       this.lastArrival = { eventId: range.last_event_id, index: range.last_arrival_index };
     }
     this.#messages = messages;
-    this.#hasAllMessages = isComplete && messages.length >= this.count;
+    this.#hasAllMessages = isComplete && messages.length >= this.serverCount;
     this.#dropMessages(this.#readIndex);
   }
 }

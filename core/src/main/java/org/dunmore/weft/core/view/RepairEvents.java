@@ -25,9 +25,9 @@ import tools.jackson.databind.node.ObjectNode;
  * the content's opening brace (docs/spec/resolution.md). Erasure keeps that whitespace but no new property, and a client can
  * neither copy nor write it, because the client API stores compact JSON.
  */
-final class RepairEvents {
+public final class RepairEvents {
     /** Identifies a repair to clients. No rule reads it. */
-    private static final String LABEL = "org.dunmore.weft.repair";
+    public static final String LABEL = "org.dunmore.weft.repair";
 
     private static final int MARKER_LENGTH = EventId.BYTES * Byte.SIZE;
     private static final char ZERO_BIT = ' ';

@@ -60,8 +60,7 @@ class QuarantineTest {
             change_receipt | {"org.dunmore.weft.copy_of":{}} | true | false
             seal_receipt | {"org.dunmore.weft.copy_of":{}} | false | false
             redaction_cancellation | {"org.dunmore.weft.copy_of":{},"canceled":true} | false | false
-            tombstone_exclusion | {"replacement_room":"ROOM","users":["@a:b"]} | false | false
-            tombstone_exclusion | {"replacement_room":"ROOM","users":["text"]} | false | true
+            tombstone_exclusion | {"replacement_room":"ROOM","users":["@a:b"]} | false | true
             change_receipt | {"org.dunmore.weft.copy_of":{},"body":"text"} | false | true
             change_receipt | {"org.dunmore.weft.copy_of":{},"body":"text"} | true | true
             """)

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.server.client.room.RoomUpgrades;
+import org.dunmore.weft.server.client.upgrade.RoomUpgrades;
 import org.dunmore.weft.server.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -26,6 +26,7 @@ import org.dunmore.weft.server.client.pusher.PushApi;
 import org.dunmore.weft.server.client.room.Admissions;
 import org.dunmore.weft.server.client.room.Aliases;
 import org.dunmore.weft.server.client.room.CatchUpInterceptor;
+import org.dunmore.weft.server.client.room.ChangeNotices;
 import org.dunmore.weft.server.client.room.CreateRoomEndpoint;
 import org.dunmore.weft.server.client.room.LostChangeNotifier;
 import org.dunmore.weft.server.client.room.MembershipEndpoints;
@@ -35,7 +36,6 @@ import org.dunmore.weft.server.client.room.Profiles;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.room.RoomDirectory;
 import org.dunmore.weft.server.client.room.RoomSummaryEndpoint;
-import org.dunmore.weft.server.client.room.RoomUpgrades;
 import org.dunmore.weft.server.client.room.RoomUsage;
 import org.dunmore.weft.server.client.room.SendEndpoints;
 import org.dunmore.weft.server.client.room.ServerAcls;
@@ -49,6 +49,9 @@ import org.dunmore.weft.server.client.status.BanQueries;
 import org.dunmore.weft.server.client.status.Reachability;
 import org.dunmore.weft.server.client.status.StatusEndpoints;
 import org.dunmore.weft.server.client.sync.TimelineApi;
+import org.dunmore.weft.server.client.upgrade.RoomUpgrades;
+import org.dunmore.weft.server.client.upgrade.UpgradeLinks;
+import org.dunmore.weft.server.client.upgrade.UpgradeServices;
 import org.dunmore.weft.server.client.urgent.UrgentEndpoints;
 import org.dunmore.weft.server.client.userdata.AccountData;
 import org.dunmore.weft.server.client.userdata.Filters;
@@ -158,13 +161,14 @@ public final class ClientApi {
         typing.loadStamps();
         ServerNotices notices =
                 new ServerNotices(context, rooms, memberships, accounts::canBeMember, accountData::tagNoticeRoom);
-        LostChangeNotifier notifier = new LostChangeNotifier(context, notices, this::getView);
+        ChangeNotices changeNotices = new ChangeNotices(context, notices, new UpgradeLinks(context, this::getView));
+        LostChangeNotifier notifier = new LostChangeNotifier(context, changeNotices);
         reports = new ReportEndpoints(context, rooms, keys.getServerMessages(), notices, this::getView);
         reports.addRoutes(routes);
         routes.setTemporaryPasswordListener(new PasswordReminder(context, notices)::remindUser);
         upgrades = new RoomUpgrades(
-                new RoomUpgrades.Services(
-                        context, rooms, memberships, aliases, directory, accountData::copyRoomSettings, notifier),
+                new UpgradeServices(
+                        context, rooms, memberships, aliases, directory, accountData::copyRoomSettings, changeNotices),
                 this::getView);
         upgrades.addRoutes(routes);
         LevelEdits levelEdits = timeline.createLevelEdits(context.store());

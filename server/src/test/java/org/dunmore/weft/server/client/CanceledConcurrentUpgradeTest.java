@@ -6,15 +6,12 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import java.util.List;
-import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Two upgrades merge, and a later heal cancels the one that remained. The room IDs select that one. */
 @Tag("slow")
@@ -49,8 +46,8 @@ class CanceledConcurrentUpgradeTest extends UpgradeFixture {
 
         assertThat(readValue(oldId, TOMBSTONE, "/replacement_room")).isEqualTo(validId);
         assertThat(readValue(validId, TOMBSTONE, "/replacement_room")).isEmpty();
-        assertThat(readValue(validId, "m.room.member/" + canceledUpgrader.id, "/membership"))
-                .isEqualTo(isBanned ? "ban" : "join");
+        // The former creator has only the level of the administrators in the replacement, so the repetition fails.
+        assertThat(listNotices(creator).toString()).contains(canceledUpgrader.id, validId);
         assertThat(member.sendText(validId, "text").status()).isEqualTo(200);
         assertThat(moderator.get(ALIAS).getString("room_id")).isEqualTo(validId);
     }
@@ -68,27 +65,6 @@ class CanceledConcurrentUpgradeTest extends UpgradeFixture {
         assertThat(readValue(oldId, TOMBSTONE, "/replacement_room")).isEmpty();
         assertThat(member.sendText(oldId, "text").status()).isEqualTo(200);
         assertThat(moderator.get(ALIAS).getString("room_id")).isEqualTo(oldId);
-    }
-
-    /** A server can reopen the room in the canceled upgrader's name, before the copy of that user's ban. */
-    @Test
-    void roomReopensAgainIfItsReopeningIsRevoked() {
-        mergeUpgrades(DEFAULT_VERSION, false);
-        creator.changeMembership(oldId, "ban", canceledUpgrader.id).assertOk();
-        federation.healSplit();
-        awaitValue(validId, "m.room.power_levels", "/events_default", "0");
-        federation.awaitQuiescence();
-        // A copy that restores a user's write in its own room names the predecessor's create event.
-        ObjectNode mark = Json.MAPPER
-                .createObjectNode()
-                .put("event_id", RoomId.parse(oldId).createEventId().toString());
-        // This basis keeps the servers from revising the copy, as they would not revise one that undoes a revoked
-        // write.
-        mark.withObjectProperty("basis").putArray(canceledId);
-        mark.withObjectProperty("basis").putArray("protected");
-        authorCopy(validId, "m.room.power_levels", "", "'events_default':50", mark);
-
-        awaitValue(validId, "m.room.power_levels", "/events_default", "0");
     }
 
     /** {@code hasDeeperAdmin} selects whose tombstone the old room has before the redirection. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.dunmore.weft.core.event.RoomId;
@@ -88,41 +87,21 @@ class ClaimedPredecessorTest extends UpgradeFixture {
     }
 
     @Test
-    void serverWithoutTheFirstRoomCopiesItsModeratorsChange() {
+    void serverWithoutTheFirstRoomRepeatsItsModeratorsBan() {
         String middleId = upgradeAndMove(roomId);
         ApiFixture south = federation.addServer("d.test");
         User latecomer = south.registerUser("latecomer");
         joinByInvite(creator, middleId, latecomer);
         RoomUpgradeTest.setLevel(creator, middleId, latecomer, 50);
         federation.splitOff(south);
-        putState(latecomer, middleId, TOPIC, "{'topic':'changed'}");
+        latecomer.changeMembership(middleId, "ban", guest.id).assertOk();
         String lastId = upgradeRoom(creator, middleId);
         creator.post("/rooms/" + middleId + "/leave", "{}").assertOk();
         federation.healSplit();
 
-        awaitValue(lastId, TOPIC, "/topic", "changed");
+        awaitMembership(lastId, guest, "ban");
         federation.awaitQuiescence();
         assertThat(RandomUpgradesTest.listJoinedRooms(latecomer)).containsExactlyInAnyOrder(middleId, lastId);
-    }
-
-    @Test
-    void chainEndsAtItsLimitInAnyOrderOfTombstones() {
-        List<String> chainIds = new ArrayList<>(List.of(roomId));
-        while (chainIds.size() < 36) {
-            chainIds.add(
-                    creator.createRoom("{'preset':'public_chat','creation_content':{'predecessor':{'room_id':'%s'}}}"
-                            .formatted(chainIds.getLast())));
-        }
-        creator.post("/rooms/" + chainIds.getLast() + "/upgrade", "{'new_version':'12'}")
-                .assertError(403, "M_FORBIDDEN");
-        member.joinRoom(chainIds.get(31)).assertOk();
-        for (int index = 34; index >= 31; index--) {
-            putState(creator, chainIds.get(index), TOMBSTONE, LINK.formatted(chainIds.get(index + 1)));
-        }
-        awaitMembership(chainIds.get(32), member, "join");
-        federation.awaitQuiescence();
-
-        assertThat(RandomUpgradesTest.listJoinedRooms(member)).doesNotContain(chainIds.get(33));
     }
 
     private void joinByInvite(User inviter, String joinedId, User user) {

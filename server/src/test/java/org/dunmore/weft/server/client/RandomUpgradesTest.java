@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Three creators on three servers upgrade, ban, promote, demote and write at random, between splits and restarts. */
+/** Three creators on three servers upgrade, ban, demote and write at random, between splits and restarts. */
 class RandomUpgradesTest {
     private static final int STEP_COUNT = 24;
 
@@ -39,7 +39,7 @@ class RandomUpgradesTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void everyMemberEndsInOneRoomWithEveryChange(int seed) {
+    void everyMemberEndsInOneRoomWithEveryRestriction(int seed) {
         Random random = new Random(seed);
         String firstId = federation.createRoom(
                 creators.getFirst(),
@@ -48,9 +48,9 @@ class RandomUpgradesTest {
                 Stream.concat(creators.stream().skip(1), members.stream()).toArray(User[]::new));
         List<String> messagePaths = new ArrayList<>();
         List<String> bannedIds = new ArrayList<>();
-        List<String> promotedIds = new ArrayList<>();
+        List<String> demotedIds = new ArrayList<>();
         Set<String> droppedIds = new HashSet<>();
-        Map<String, String> firstRoomPromotionPaths = new HashMap<>();
+        Map<String, String> firstRoomDemotionPaths = new HashMap<>();
         boolean firstRoomMergesLevels =
                 LevelDocument.storesDeltas(servers.getFirst().getRoom(firstId));
         for (int step = 0; step < STEP_COUNT; step++) {
@@ -65,15 +65,15 @@ class RandomUpgradesTest {
                 case 2 -> federation.runBackgroundWork();
                 case 3, 4 -> {
                     if (mayDropLevels) {
-                        // An upgrade need not restore a promotion that an earlier room version has already dropped in a
+                        // An upgrade need not restore a demotion that an earlier room version has already dropped in a
                         // merge.
                         JsonNode users = creator.get("/rooms/" + roomId + "/state/m.room.power_levels")
                                 .assertOk()
                                 .get("users");
-                        firstRoomPromotionPaths.forEach((userId, path) -> {
+                        firstRoomDemotionPaths.forEach((userId, path) -> {
                             if (!users.has(userId) && creator.get(path).status() == 200) {
                                 droppedIds.add(userId);
-                                promotedIds.remove(userId);
+                                demotedIds.remove(userId);
                             }
                         });
                     }
@@ -91,20 +91,12 @@ class RandomUpgradesTest {
                     String path = "/rooms/" + roomId + "/state/m.room.power_levels";
                     JsonNode levels = creator.get(path).assertOk();
                     ObjectNode users = levels.withObjectProperty("users");
-                    promotedIds.stream()
-                            .filter(users::has)
-                            .filter(_ -> !mayDropLevels && random.nextInt(3) == 0)
-                            .findFirst()
-                            .ifPresent(demotedId -> {
-                                users.remove(demotedId);
-                                promotedIds.remove(demotedId);
-                            });
-                    users.put(targetId, 50);
+                    users.put(targetId, -10);
                     String eventId = creator.put(path, levels.toString()).getString("event_id");
                     if (mayDropLevels) {
-                        firstRoomPromotionPaths.put(targetId, "/rooms/" + roomId + "/event/" + eventId);
+                        firstRoomDemotionPaths.put(targetId, "/rooms/" + roomId + "/event/" + eventId);
                     }
-                    promotedIds.add(targetId);
+                    demotedIds.add(targetId);
                 }
                 default ->
                     messagePaths.add("/rooms/" + roomId + "/event/"
@@ -130,7 +122,7 @@ class RandomUpgradesTest {
                                 .get("users")
                                 .propertyNames())
                         .filteredOn(userId -> userId.startsWith("@target") && !droppedIds.contains(userId))
-                        .containsExactlyInAnyOrderElementsOf(promotedIds);
+                        .containsExactlyInAnyOrderElementsOf(demotedIds);
                 messagePaths.forEach(path -> member.get(path).assertOk());
             }
         });

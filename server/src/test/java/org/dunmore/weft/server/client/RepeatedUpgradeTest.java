@@ -84,13 +84,13 @@ class RepeatedUpgradeTest extends UpgradeFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {"12", DEFAULT_VERSION})
-    void redactedAndRepeatedTombstoneCopiesOnlyTheChangesSinceTheRedaction(String version) {
+    void redactedAndRepeatedTombstoneRepeatsOnlyTheRestrictionsSinceTheRedaction(String version) {
         String oldId = createRoom(version, 100);
         String newId = upgradeAndMove(oldId);
         putState(creator, oldId, TOPIC, "{'topic':'replaced'}");
         creator.changeMembership(oldId, "kick", moderator.id).assertOk();
         redactState(creator, oldId, TOMBSTONE);
-        putState(creator, oldId, "m.room.name", "{'name':'withdrawn'}");
+        creator.changeMembership(oldId, "ban", guest.id).assertOk();
         putState(creator, oldId, TOMBSTONE, "{'replacement_room':'%s'}".formatted(newId));
         federation.awaitQuiescence();
 
@@ -98,7 +98,7 @@ class RepeatedUpgradeTest extends UpgradeFixture {
         assertThat(readValue(newId, TOPIC, "/topic")).isEqualTo("original");
         assertThat(readValue(newId, "m.room.member/" + moderator.id, "/membership"))
                 .isEqualTo("join");
-        assertThat(readValue(newId, "m.room.name", "/name")).isEqualTo("withdrawn");
+        awaitMembership(newId, guest, "ban");
     }
 
     private void assertFirstUpgradeOutlastsCanceledWithdrawal(boolean upgradesAgain) {

@@ -15,7 +15,7 @@ import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.levels.LevelDocument;
-import org.dunmore.weft.server.client.room.RoomUpgrades;
+import org.dunmore.weft.server.client.upgrade.RoomUpgrades;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -130,8 +130,7 @@ class RoomUpgradeTest {
         bo.changeMembership(roomId, "ban", ali.id).assertOk();
         bea.changeMembership(roomId, "invite", newcomer.id).assertOk();
         newcomer.joinRoom(roomId).assertOk();
-        putState(bo, roomId, "m.room.name", "{'name':'Wells'}");
-        setLevel(bo, roomId, bea, 25);
+        setLevel(bo, roomId, newcomer, -5);
         east.restartServer();
 
         federation.healSplit();
@@ -139,23 +138,10 @@ class RoomUpgradeTest {
         awaitMembers(newId, amal, bo, bea, newcomer);
         federation.awaitAssertions(() -> {
             assertMembership(newId, ali.id, "ban");
-            assertState(newId, "m.room.name", "/name", "Wells");
-            assertState(newId, EventTypes.POWER_LEVELS, "/users/" + bea.id, "25");
+            assertState(newId, EventTypes.POWER_LEVELS, "/users/" + newcomer.id, "-5");
         });
         assertState(newId, EventTypes.POWER_LEVELS, "/events_default", "0");
         assertThat(listBodies(amal, roomId)).contains("valve is open");
-    }
-
-    @Test
-    void concurrentUnbanAndInviteAdmitTheUser() {
-        amal.changeMembership(roomId, "ban", bea.id).assertOk();
-        federation.splitOff(east);
-        String newId = upgradeRoom(amal, roomId);
-        bo.changeMembership(roomId, "unban", bea.id).assertOk();
-        bo.changeMembership(roomId, "invite", bea.id).assertOk();
-        bea.joinRoom(roomId).assertOk();
-        federation.healSplit();
-        awaitMembers(newId, amal, ali, bo, bea);
     }
 
     @Test
@@ -221,6 +207,7 @@ class RoomUpgradeTest {
     void concurrentUpgradesEndInOneRoom() {
         String sharedId = federation.createRoom(
                 amal, "{'creation_content':{'additional_creators':['@bo:b.test']}}", ali, bo, bea);
+        List.of(ali, bea).forEach(user -> setLevel(amal, sharedId, user, 30));
         federation.splitOff(east);
         String westId = upgradeRoom(amal, sharedId);
         String eastId = upgradeRoom(bo, sharedId);

@@ -15,10 +15,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A copy has no more effect than its original, and follows the original's redaction. */
+/** A copy has no more effect than its original. */
 @Tag("slow")
 class UpgradeCopyTest extends UpgradeFixture {
     private static final String RETENTION = "m.room.retention";
@@ -28,17 +27,13 @@ class UpgradeCopyTest extends UpgradeFixture {
             {'topic':'original','power_level_content_override':{'state_default':0,
             'users':{'@moderator:b.test':50,'@admin:c.test':100}}}""", member, moderator, admin);
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void retentionPolicyIsCopiedOnlyIfItCounts(boolean isLate) {
+    @Test
+    void retentionPolicyIsCopiedOnlyIfItCounts() {
         List.of(west, east).forEach(this::enableRetention);
-        if (isLate) {
-            federation.splitOff(east);
-        }
+
         putState(moderator, roomId, RETENTION, LIFETIME);
         federation.exchangeEvents();
         String countingId = upgradeRoom(creator, roomId);
-        federation.healSplit();
         awaitValue(countingId, RETENTION, "/max_lifetime", "2000");
 
         awaitMembership(countingId, member, "join");
@@ -53,16 +48,6 @@ class UpgradeCopyTest extends UpgradeFixture {
         String newId = upgradeAndMove(roomId);
         federation.awaitQuiescence();
         assertThat(getState(creator, newId, RETENTION).has("max_lifetime")).isFalse();
-    }
-
-    @Test
-    void retentionPolicyThatAnEarlierReleaseActivatedEnds() {
-        enableRetention(west);
-        putState(member, roomId, RETENTION, LIFETIME);
-        String newId = upgradeAndMove(roomId);
-        JsonNode mark = getState(creator, newId, RETENTION).get("org.dunmore.weft.copy_of");
-        authorCopy(newId, RETENTION, "", "'max_lifetime':2000", mark);
-        awaitValue(newId, RETENTION, "/max_lifetime", "");
     }
 
     @Test
@@ -162,7 +147,7 @@ class UpgradeCopyTest extends UpgradeFixture {
             putState(creator, roomId, EventTypes.POWER_LEVELS, levels.toString());
         }
         federation.splitOff(north);
-        setLevel(admin, roomId, moderator, 75);
+        setLevel(admin, roomId, moderator, 25);
         String newId = upgradeRoom(creator, roomId);
         federation.healSplit();
         federation.awaitQuiescence();
@@ -172,67 +157,6 @@ class UpgradeCopyTest extends UpgradeFixture {
                 .hasSizeGreaterThan(300)
                 .isEqualTo(RoomUpgradeTest.getState(creator, roomId, EventTypes.POWER_LEVELS)
                         .get("users"));
-    }
-
-    @Test
-    void moderatorRepeatsTheRedactionOfAnAuthorWhoMayNotRedactTheCopy() {
-        creator.changeMembership(roomId, "invite", guest.id).assertOk();
-        federation.exchangeEvents();
-        guest.joinRoom(roomId).assertOk();
-        putState(guest, roomId, TOPIC, "{'topic':'secret'}");
-        federation.exchangeEvents();
-        String newId = upgradeAndMove(roomId);
-        awaitMembership(newId, guest, "join");
-        creator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
-        federation.splitOff(west);
-        redactState(guest, roomId, TOPIC);
-        federation.awaitAssertions(() -> assertThat(admin.get("/rooms/" + newId + "/messages?dir=b&limit=100")
-                        .assertOk()
-                        .toString())
-                .doesNotContain("secret"));
-    }
-
-    @Test
-    void redactedCopyKeepsFollowing() {
-        String key = "m.room.member/" + guest.id;
-        putState(moderator, roomId, key, "{'membership':'ban','reason':'secret'}");
-        federation.exchangeEvents();
-        String newId = upgradeAndMove(roomId);
-        redactState(moderator, roomId, key);
-        awaitValue(newId, key, "/reason", "");
-        federation.awaitQuiescence();
-        assertThat(readValue(newId, key, "/org.dunmore.weft.copy_of/redacted")).isEqualTo("true");
-
-        moderator.changeMembership(roomId, "unban", guest.id).assertOk();
-        awaitMembership(newId, guest, "leave");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void canceledRedactionIsUndone(boolean followsUpgrade) {
-        String earlierId = followsUpgrade ? upgradeAndMove(roomId) : null;
-        federation.splitOff(north);
-        setLevel(admin, roomId, moderator, 0);
-        redactState(moderator, roomId, TOPIC);
-        federation.exchangeEvents();
-        String newId = earlierId == null ? upgradeRoom(creator, roomId) : earlierId;
-        awaitValue(newId, TOPIC, "/topic", "");
-        federation.healSplit();
-        awaitValue(newId, TOPIC, "/topic", "original");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void redactionOfACopyReachesTheNextReplacement(boolean followsUpgrade) {
-        String middleId = upgradeAndMove(roomId);
-        String earlierId = followsUpgrade ? upgradeAndMove(middleId) : null;
-        redactState(moderator, middleId, TOPIC);
-        federation.exchangeEvents();
-        String lastId = earlierId == null ? upgradeAndMove(middleId) : earlierId;
-        federation.awaitAssertions(() -> assertThat(creator.get("/rooms/" + lastId + "/messages?dir=b&limit=100")
-                        .assertOk()
-                        .findValuesAsString("topic"))
-                .isEmpty());
     }
 
     @Test

@@ -122,4 +122,25 @@ abstract class UpgradeFixture {
                 .stringValue();
         return sender.put("/rooms/" + roomId + "/redact/" + eventId + "/" + eventId, "{}");
     }
+
+    /** Lets the timeout for repetitions in {@code newId} pass on all servers. A state event makes each check it at once. */
+    void awaitRepetitionTimeout(String newId) {
+        federation.awaitQuiescence();
+        ApiFixture.runOnLoop(() -> List.of(west, east, north).forEach(server -> server.nowMillis += 30_000));
+        RoomUpgradeTest.putState(creator, newId, "x.time", "{'millis':%d}".formatted(west.nowMillis));
+        federation.awaitQuiescence();
+    }
+
+    /** Returns the content of each notice about changes that {@code user} has received. */
+    static List<JsonNode> listNotices(User user) {
+        return RandomUpgradesTest.listJoinedRooms(user).stream()
+                .flatMap(id ->
+                        user
+                                .get("/rooms/" + id + "/messages?dir=b&limit=100")
+                                .assertOk()
+                                .findValues("content")
+                                .stream())
+                .filter(content -> content.has("org.dunmore.weft.canceled_changes"))
+                .toList();
+    }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Only a cancellation, or a user who may upgrade, ends the link between two rooms. Bans follow it in both directions. */
+/** Only a cancellation, or a user who may upgrade, ends the link between two rooms.  */
 @Tag("slow")
 class UpgradeLinkTest extends UpgradeFixture {
     private static final String TOMBSTONE = "m.room.tombstone";
@@ -32,9 +32,9 @@ class UpgradeLinkTest extends UpgradeFixture {
         String newId = upgradeAndMove(roomId);
         redactState(moderator, roomId, TOMBSTONE);
         federation.exchangeEvents();
-        admin.changeMembership(roomId, "ban", member.id).assertOk();
+        federation.awaitQuiescence();
 
-        awaitMembership(newId, member, "ban");
+        assertThat(upgradeRoom(admin, roomId)).isEqualTo(newId);
         assertThat(creator.get("/directory/room/#camp:a.test").getString("room_id"))
                 .isEqualTo(newId);
     }
@@ -54,8 +54,9 @@ class UpgradeLinkTest extends UpgradeFixture {
                 server.restartServer();
             });
         }
-        admin.changeMembership(roomId, "ban", member.id).assertOk();
-        awaitMembership(newId, member, "ban");
+        federation.awaitQuiescence();
+
+        assertThat(upgradeRoom(admin, roomId)).isEqualTo(newId);
     }
 
     @Test
@@ -110,20 +111,6 @@ class UpgradeLinkTest extends UpgradeFixture {
 
         assertThat(listJoinedRooms(creator)).contains(newId).doesNotContain(endedId);
         creator.get("/rooms/" + newId + "/state/" + TOMBSTONE).assertError(404, "M_NOT_FOUND");
-    }
-
-    @Test
-    void banInTheReplacementBindsInAllOldRooms() {
-        String middleId = upgradeAndMove(roomId);
-        String lastId = upgradeAndMove(middleId);
-        moderator.changeMembership(lastId, "ban", member.id).assertOk();
-        List.of(middleId, roomId).forEach(oldId -> awaitMembership(oldId, member, "ban"));
-        member.changeMembership(roomId, "invite", guest.id).assertError(403, "M_FORBIDDEN");
-
-        federation.awaitQuiescence();
-        moderator.changeMembership(lastId, "unban", member.id).assertOk();
-        federation.awaitQuiescence();
-        List.of(lastId, middleId, roomId).forEach(id -> awaitMembership(id, member, "leave"));
     }
 
     @ParameterizedTest
@@ -226,37 +213,6 @@ class UpgradeLinkTest extends UpgradeFixture {
         assertThat(listJoinedRooms(member)).contains(newId);
         assertThat(member.get("/rooms/" + newId + "/state/" + TOPIC).getString("topic"))
                 .isEqualTo("original");
-    }
-
-    @Test
-    void banThatADemotionCancelsLeavesTheUserInBothRooms() {
-        String newId = upgradeAndMove(roomId);
-        // The upgrader's server must not repeat the ban, because the demotion would not cancel that copy.
-        federation.splitOff(east);
-        setLevel(admin, newId, moderator, 0);
-        moderator.changeMembership(newId, "ban", member.id).assertOk();
-        federation.awaitQuiescence();
-        assertThat(moderator
-                        .get("/rooms/" + roomId + "/state/m.room.member/" + member.id)
-                        .getString("membership"))
-                .isEqualTo("ban");
-        federation.healSplit();
-        federation.awaitQuiescence();
-
-        List.of(roomId, newId).forEach(id -> awaitMembership(id, member, "join"));
-    }
-
-    @Test
-    void canceledBanOfTheReplacementIsUndoneInTheOldRoom() {
-        String newId = upgradeAndMove(roomId);
-        federation.splitOff(north);
-        setThreshold(admin, newId, "ban", 75);
-        moderator.changeMembership(newId, "ban", member.id).assertOk();
-        awaitMembership(roomId, member, "ban");
-        federation.healSplit();
-        awaitMembership(roomId, member, "invite");
-        federation.awaitQuiescence();
-        awaitMembership(newId, member, "join");
     }
 
     private static void removeTombstoneThreshold(User sender, String oldId) {

@@ -7,8 +7,6 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
-import java.util.List;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.ApiFixture.User;
@@ -19,26 +17,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The effects of an old room's later events on its replacements, and the reverse. */
+/** The tombstones and the closing levels of an old room. */
 @Tag("slow")
 class UpgradeOldRoomTest extends UpgradeFixture {
     private static final String TOMBSTONE = "m.room.tombstone";
 
     private final String roomId = createRoom(DEFAULT_VERSION, 150);
-
-    @Test
-    void laterUpgradeCopiesABanFromAnEndedReplacement() {
-        String endedId = upgradeAndMove(roomId);
-        moderator.changeMembership(endedId, "ban", member.id).assertOk();
-        awaitMembership(roomId, member, "ban");
-        federation.awaitQuiescence();
-        putState(creator, roomId, TOMBSTONE, "{}");
-        federation.awaitQuiescence();
-        String newId = upgradeRoom(creator, roomId);
-        federation.awaitQuiescence();
-
-        assertThat(readMembership(newId, member)).isEqualTo("ban");
-    }
 
     @Test
     void repeatedUpgradeShowsNoLinkToTheWithdrawnRoom() {
@@ -97,10 +81,7 @@ class UpgradeOldRoomTest extends UpgradeFixture {
         federation.healSplit();
         federation.awaitQuiescence();
 
-        creator.changeMembership(firstId, "ban", member.id).assertOk();
-        federation.awaitQuiescence();
-
-        assertThat(readMembership(oldId, member)).isEqualTo("ban");
+        assertThat(upgradeRoom(creator, oldId)).isEqualTo(firstId);
     }
 
     /** A server of 0.4.0 repeats the closing with {@code events_default}. */
@@ -175,90 +156,6 @@ class UpgradeOldRoomTest extends UpgradeFixture {
     }
 
     @Test
-    void erasedRepetitionOfADemotionIsNotCopiedBack() {
-        String newId = upgradeAndMove(roomId);
-        setLevel(creator, newId, moderator, 0);
-        awaitLevel(roomId, moderator, "0");
-        eraseState(roomId, EventTypes.POWER_LEVELS, "");
-        setLevel(creator, newId, moderator, 50);
-        ApiFixture.runOnLoop(west::restartServer);
-        federation.awaitQuiescence();
-
-        List.of(newId, roomId).forEach(id -> awaitLevel(id, moderator, "50"));
-    }
-
-    @Test
-    void erasedBanThatFollowsTheUpgradeIsCopied() {
-        String newId = upgradeAndMove(roomId);
-        creator.changeMembership(roomId, "ban", member.id).assertOk();
-        eraseState(roomId, EventTypes.MEMBER, member.id);
-        federation.awaitQuiescence();
-
-        assertThat(List.of(readMembership(roomId, member), readMembership(newId, member)))
-                .containsOnly("ban");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void unbanReachesTheOldRoomAfterTheErasureOfTheRepeatedBan(boolean restarts) {
-        String newId = upgradeAndMove(roomId);
-        moderator.changeMembership(newId, "ban", member.id).assertOk();
-        awaitMembership(roomId, member, "ban");
-        redactState(moderator, roomId, "m.room.member/" + member.id);
-        federation.awaitQuiescence();
-        eraseState(roomId, EventTypes.MEMBER, member.id);
-        if (restarts) {
-            List.of(west, east, north).forEach(server -> ApiFixture.runOnLoop(server::restartServer));
-        }
-
-        moderator.changeMembership(newId, "unban", member.id).assertOk();
-        awaitMembership(newId, member, "leave");
-        federation.awaitQuiescence();
-
-        assertThat(readMembership(roomId, member))
-                .as("the membership in the old room")
-                .isEqualTo("leave");
-        assertThat(readMembership(newId, member)).isEqualTo("leave");
-    }
-
-    @Test
-    void canceledBanIsUndoneAfterTheUpgraderHasLeftTheOldRoom() {
-        String newId = upgradeAndMove(roomId);
-        creator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
-        federation.awaitQuiescence();
-        federation.splitOff(east);
-        setThreshold(admin, newId, "ban", 75);
-        moderator.changeMembership(newId, "ban", member.id).assertOk();
-        federation.awaitQuiescence();
-        federation.healSplit();
-        federation.awaitQuiescence();
-
-        assertThat(getState(admin, roomId, "m.room.member/" + member.id)
-                        .path("membership")
-                        .asString(""))
-                .isEqualTo("invite");
-    }
-
-    @Test
-    void demotionCancelsABanAfterTheUpgraderHasLeftTheOldRoom() {
-        String newId = upgradeAndMove(roomId);
-        creator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
-        federation.awaitQuiescence();
-        federation.splitOff(east);
-        setLevel(admin, newId, moderator, 0);
-        moderator.changeMembership(newId, "ban", member.id).assertOk();
-        federation.awaitQuiescence();
-        federation.healSplit();
-        federation.awaitQuiescence();
-
-        assertThat(Stream.of(roomId, newId)
-                        .map(id -> getState(admin, id, "m.room.member/" + member.id)
-                                .path("membership")
-                                .asString("")))
-                .containsOnly("join");
-    }
-
-    @Test
     void closingTheOldRoomKeepsTheLevelsOfAManualReplacement() {
         String newId = creator.createRoom("""
                 {'creation_content':{'predecessor':{'room_id':'%s'}},
@@ -287,60 +184,6 @@ class UpgradeOldRoomTest extends UpgradeFixture {
 
         assertThat(readValue(lastId, EventTypes.POWER_LEVELS, "/events_default"))
                 .isEqualTo("20");
-    }
-
-    @Test
-    void unbanReachesTheClosedRoomOfAConcurrentUpgrade() {
-        String oldId = createRoom(DEFAULT_VERSION, 100);
-        federation.splitOff(north);
-        String westId = upgradeRoom(creator, oldId);
-        String northId = upgradeRoom(admin, oldId);
-        federation.healSplit();
-        federation.awaitQuiescence();
-        boolean isWestClosed =
-                !readValue(westId, TOMBSTONE, "/replacement_room").isEmpty();
-        String closedId = isWestClosed ? westId : northId;
-        String remainingId = isWestClosed ? northId : westId;
-        awaitValue(closedId, TOMBSTONE, "/replacement_room", remainingId);
-        // The server of the closed room's upgrader receives the old room's ban before that of the closed room.
-        federation.isolateServers();
-        moderator.changeMembership(remainingId, "ban", member.id).assertOk();
-        federation.awaitQuiescence();
-        (isWestClosed ? west : north).pullFrom(east, oldId);
-        federation.awaitQuiescence();
-        assertThat(getState(isWestClosed ? creator : admin, closedId, "m.room.member/" + member.id)
-                        .path("membership")
-                        .asString(""))
-                .as("the closed room before the backward copy arrives")
-                .isEqualTo("join");
-        federation.healSplit();
-        awaitMembership(closedId, member, "ban");
-        federation.awaitQuiescence();
-        moderator.changeMembership(remainingId, "unban", member.id).assertOk();
-        federation.awaitQuiescence();
-
-        assertThat(Stream.of(oldId, closedId, remainingId).map(id -> readMembership(id, member)))
-                .containsOnly("leave");
-    }
-
-    @Test
-    void lateBanIsCopiedAfterItsSenderAndTheUpgraderHaveLeft() {
-        federation.splitOff(east);
-        moderator.changeMembership(roomId, "ban", member.id).assertOk();
-        moderator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
-        String newId = upgradeRoom(creator, roomId);
-        awaitMembership(newId, admin, "join");
-        awaitMembership(newId, member, "join");
-        creator.post("/rooms/" + newId + "/leave", "{}").assertOk();
-        federation.exchangeEvents();
-        north.pullFrom(east, roomId);
-        federation.healSplit();
-        federation.awaitQuiescence();
-
-        assertThat(getState(admin, newId, "m.room.member/" + member.id)
-                        .path("membership")
-                        .asString(""))
-                .isEqualTo("ban");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.server.client.ApiFixture.User;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Seals of one user in both an old room and its replacement. */
@@ -90,21 +90,6 @@ class UpgradeSealTest extends UpgradeFixture {
         admin.put(tombstonePath, "{}").assertOk();
     }
 
-    @Test
-    @ExpectedToFail(value = "no exclusion lists a sealed user", withExceptions = AssertionError.class)
-    void sealInTheReplacementCancelsAConcurrentWithdrawal() {
-        String oldId = createRoom(DEFAULT_VERSION, 100);
-        String replacementId = upgradeAndMove(oldId);
-        federation.awaitQuiescence();
-        federation.splitOff(north);
-        putState(creator, replacementId, EventTypes.SEAL + "/user:" + admin.id, "{'sealed':true}");
-        putState(admin, oldId, "m.room.tombstone", "{}");
-        federation.healSplit();
-        federation.awaitQuiescence();
-
-        assertThat(readValue(oldId, "m.room.tombstone", "/replacement_room")).isEqualTo(replacementId);
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"user:@admin:c.test", "server:c.test"})
     void upgradeCannotMakeASealedUserACreator(String stateKey) {
@@ -139,48 +124,30 @@ class UpgradeSealTest extends UpgradeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "no seal binds the creator of the replacement", withExceptions = AssertionError.class)
-    void sealThatIsConcurrentWithAnUpgradeBindsTheUpgrader() {
+    void moderatorsAreToldOfAConcurrentSealOfTheUpgrader() {
         String otherId = createRoom(DEFAULT_VERSION, 100);
         federation.splitOff(north);
         putState(creator, otherId, "org.dunmore.weft.seal/user:" + admin.id, "{'sealed':true}");
-        String replacementId = RoomUpgradeTest.upgradeRoom(admin, otherId);
+        RoomUpgradeTest.upgradeRoom(admin, otherId);
         federation.healSplit();
-        federation.awaitQuiescence();
 
-        String eventId = admin.sendText(replacementId, "text").getString("event_id");
-        federation.awaitQuiescence();
-
-        assertThat(member.get("/rooms/" + replacementId + "/event/" + eventId).status())
-                .isEqualTo(404);
+        federation.awaitAssertions(
+                () -> assertThat(listNotices(creator).toString()).contains("Your seal of user:" + admin.id));
     }
 
     @Test
     void clientCannotRedactASealReceipt() {
-        upgradeAndSeal();
-        putState(creator, roomId, sealKey, "{'sealed':true}");
-        assertMessageStatus(404);
+        newId = upgradeRoom(creator, roomId);
+        putState(creator, newId, "org.dunmore.weft.seal_receipt/user:" + member.id, "{}");
+        authorCopy(
+                newId,
+                "org.dunmore.weft.seal_receipt",
+                "user:" + member.id,
+                "'canceled':false",
+                Json.MAPPER.createObjectNode());
 
         requestRedaction(creator, newId, "org.dunmore.weft.seal_receipt/user:" + member.id)
                 .assertError(403, "M_FORBIDDEN");
-    }
-
-    @Test
-    void redactedReasonOfACopiedSealRevealsNothingAndTheOldRoomCanStillLiftIt() {
-        newId = upgradeAndMove(roomId);
-        federation.splitOff(east, north);
-        putState(admin, roomId, sealKey, "{'sealed':true,'reason':'private'}");
-        federation.awaitQuiescence();
-        sealedEventId = member.sendText(newId, "spam").getString("event_id");
-        // The upgrader's server must receive the copy first, or it writes one that has the message in its past.
-        west.pullFrom(north, newId);
-        assertMessageStatus(404);
-
-        redactState(admin, roomId, sealKey);
-        assertMessageStatus(404);
-        assertThat(readValue(newId, sealKey, "/reason")).isEmpty();
-        putState(admin, roomId, sealKey, "{'sealed':false}");
-        assertMessageStatus(200);
     }
 
     @ParameterizedTest

@@ -6,7 +6,7 @@ import java.util.List;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.Release;
-import org.dunmore.weft.server.client.room.RoomUpgrades;
+import org.dunmore.weft.server.client.upgrade.RoomUpgrades;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;

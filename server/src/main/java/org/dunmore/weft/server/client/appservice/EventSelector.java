@@ -21,7 +21,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.LruMap;
-import org.dunmore.weft.server.client.room.PendingMoves;
+import org.dunmore.weft.server.client.upgrade.PendingMoves;
 import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.jspecify.annotations.Nullable;

@@ -27,6 +27,8 @@ import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
+import org.dunmore.weft.server.client.upgrade.CopyMark;
+import org.dunmore.weft.server.client.upgrade.UpgradeLinks;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -183,7 +185,7 @@ public final class Aliases {
     }
 
     /** Points this server's aliases of {@code roomId} that match {@code filter} to {@code destinationId}, and returns them. */
-    List<String> moveAliases(RoomId roomId, RoomId destinationId, Predicate<String> filter) {
+    public List<String> moveAliases(RoomId roomId, RoomId destinationId, Predicate<String> filter) {
         adoptAliases(roomId);
         List<String> movedAliases = listAliases(roomId).stream().filter(filter).toList();
         for (String alias : movedAliases) {

@@ -123,7 +123,7 @@ public final class CreateRoomEndpoint {
     }
 
     /** Creates a room from {@code events}, which {@link RoomPlan#requireAuthorized} has accepted. */
-    static Room storeRoom(ServerContext context, Memberships memberships, List<EventBody> events) {
+    public static Room storeRoom(ServerContext context, Memberships memberships, List<EventBody> events) {
         memberships.roomLimit.admitRoom(events.getFirst().sender());
         return storeExemptRoom(context, memberships, events);
     }

@@ -16,7 +16,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.MatrixException;
 
 /** Which room versions the servers of invitees support. */
-final class InviteeServers {
+public final class InviteeServers {
     private static final long PROBE_TIMEOUT_MILLIS = 2000;
     private static final int MAX_PROBES_PER_REQUEST = 32;
 
@@ -31,7 +31,7 @@ final class InviteeServers {
         return probePeers(streamPeers(userIds));
     }
 
-    CompletableFuture<Void> probeNamedServers(Set<String> serverNames) {
+    public CompletableFuture<Void> probeNamedServers(Set<String> serverNames) {
         return probePeers(streamNamedPeers(serverNames));
     }
 
@@ -67,7 +67,7 @@ final class InviteeServers {
      * Like {@link #selectDefaultVersion}, for a room of {@code oldVersion}. A lowered version must be newer than that. An invitee's server
      * that lacks the lowered version too is no reason for it.
      */
-    RoomVersion selectUpgradeVersion(Set<String> memberNames, Set<String> inviteeNames, RoomVersion oldVersion) {
+    public RoomVersion selectUpgradeVersion(Set<String> memberNames, Set<String> inviteeNames, RoomVersion oldVersion) {
         RoomVersion version = selectVersion(
                 Stream.concat(
                         streamNamedPeers(memberNames),

@@ -17,6 +17,8 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.SlicedLoop;
+import org.dunmore.weft.server.client.upgrade.CopyMark;
+import org.dunmore.weft.server.client.upgrade.UpgradeLinks;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 

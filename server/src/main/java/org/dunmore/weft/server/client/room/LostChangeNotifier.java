@@ -11,15 +11,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
@@ -27,10 +24,9 @@ import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.client.levels.LostChanges;
+import org.dunmore.weft.server.client.upgrade.CopyMark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Sends a local user one server notice for the state changes of that user that a merge has left without effect. */
 public final class LostChangeNotifier {
@@ -40,19 +36,15 @@ public final class LostChangeNotifier {
     /** How many times a check waits for events that may restore a change, or for lost records of earlier notices. */
     private static final int MAX_POSTPONEMENTS = 120;
 
-    private static final int MAX_LISTED_CHANGES = 20;
-    private static final int MAX_NAME_LENGTH = 100;
-
     private final ServerContext context;
-    private final ServerNotices notices;
-    private final Function<Room, RoomView> views;
+    private final ChangeNotices notices;
     private final ReplicatedTable reportedEvents;
 
     /** The rooms with a merge that has yet to be checked. A row commits with its merge. */
     private final JsonTable unreportedMerges;
 
     private final Map<RoomId, Checkpoint> checkpoints = new HashMap<>();
-    private final Set<EventId> reportingEventIds = new HashSet<>();
+
     private final Set<RoomId> markedRoomIds = new HashSet<>();
     private final Set<RoomId> scheduledRoomIds = new HashSet<>();
 
@@ -78,13 +70,11 @@ public final class LostChangeNotifier {
         }
     }
 
-    record Loss(StateEvent event, String description) {}
-
-    public LostChangeNotifier(ServerContext context, ServerNotices notices, Function<Room, RoomView> views) {
+    public LostChangeNotifier(ServerContext context, ChangeNotices notices) {
         this.context = context;
         this.notices = notices;
-        this.views = views;
-        reportedEvents = new ReplicatedTable(context, Table.REPORTED_CHANGES);
+
+        reportedEvents = notices.openRecords(Table.REPORTED_CHANGES);
         unreportedMerges = new JsonTable(context.store(), Table.UNREPORTED_MERGES);
     }
 
@@ -172,74 +162,38 @@ public final class LostChangeNotifier {
             candidates.addAll(
                     changes.listCandidates(context.serverName(), StateGraph.EMPTY_FRONTIER, Integer.MAX_VALUE));
         }
-        List<Loss> losses = new ArrayList<>();
+        List<ChangeNotices.Item> losses = new ArrayList<>();
         return SlicedLoop.runSteps(context, candidates, event -> {
                     String description = changes.describeLoss(event);
                     if (description != null && isUnreported(room, event)) {
-                        losses.add(new Loss(event, description));
+                        losses.add(new ChangeNotices.Item(event, description));
                     }
                     return CompletableFuture.completedFuture(null);
                 })
                 .thenCompose(_ -> sendNotices(room, losses));
     }
 
-    /** Returns whether {@code event} is a user's own change, and no notice has named it. */
-    boolean isUnreported(Room room, StateEvent event) {
-        return CopyMark.findMark(room, event) == null
-                && !reportedEvents.containsLocal(event.getId().toString());
+    /** Returns whether {@code event} is a user's own change or its repetition, and no notice has named it. */
+    private boolean isUnreported(Room room, StateEvent event) {
+        CopyMark mark = CopyMark.findMark(room, event);
+        return (mark == null || mark.isRepetition())
+                && !notices.isValidRecord(reportedEvents.findLocal(event.getId().toString()));
     }
 
-    /** Sends each sender one notice for the {@code losses} in {@code room} that no other call reports. */
-    CompletableFuture<Void> sendNotices(Room room, List<Loss> losses) {
-        List<Loss> newLosses = losses.stream()
-                .filter(loss -> isUnreported(room, loss.event) && !reportingEventIds.contains(loss.event.getId()))
-                .toList();
-        newLosses.forEach(loss -> reportingEventIds.add(loss.event.getId()));
-        Map<String, List<Loss>> lossesByUser = newLosses.stream()
-                .collect(
-                        Collectors.groupingBy(loss -> loss.event.getSender(), LinkedHashMap::new, Collectors.toList()));
+    private CompletableFuture<Void> sendNotices(Room room, List<ChangeNotices.Item> losses) {
+        Map<String, List<ChangeNotices.Item>> lossesByUser = losses.stream()
+                .collect(Collectors.groupingBy(
+                        loss -> loss.event().getSender(), LinkedHashMap::new, Collectors.toList()));
         return SlicedLoop.runSteps(
-                        context,
-                        lossesByUser.entrySet(),
-                        entry -> notices.sendNotice(entry.getKey(), createNotice(room, entry.getValue()))
-                                .thenRun(() -> entry.getValue()
-                                        .forEach(loss -> reportedEvents.put(
-                                                JsonFields.createObject(),
-                                                loss.event.getId().toString()))))
-                .whenComplete((_, _) -> newLosses.forEach(loss -> reportingEventIds.remove(loss.event.getId())));
-    }
-
-    /** The message type is not {@code m.notice}, for which clients give no alert. */
-    private ObjectNode createNotice(Room room, List<Loss> losses) {
-        StringBuilder text = new StringBuilder(
-                "Changes from other servers have arrived in " + findRoomName(room, losses.getFirst().event) + ".");
-        ObjectNode content = JsonFields.createObject().put("msgtype", "m.text");
-        ArrayNode eventIds = content.putObject("org.dunmore.weft.canceled_changes")
-                .put("room_id", room.getId().toString())
-                .putArray("event_ids");
-        losses.stream().limit(MAX_LISTED_CHANGES).forEach(loss -> {
-            text.append('\n').append(loss.description);
-            eventIds.add(loss.event.getId().toString());
-        });
-        if (losses.size() > MAX_LISTED_CHANGES) {
-            text.append("\nFurther changes of yours without effect: ")
-                    .append(losses.size() - MAX_LISTED_CHANGES)
-                    .append('.');
-        }
-        return content.put("body", text.toString());
-    }
-
-    /** Reads the state before {@code event}, because its sender may have no right to the current one. */
-    private String findRoomName(Room room, StateEvent event) {
-        StateEvent nameEvent = room.getState(event.getFrontierBefore()).get("m.room.name", "");
-        String name = nameEvent == null
-                ? ""
-                : new UpgradeLinks(context, views)
-                        .readContent(room, nameEvent)
-                        .path("name")
-                        .stringValue("");
-        return name.isBlank() || name.length() > MAX_NAME_LENGTH
-                ? room.getId().toString()
-                : '"' + name.replaceAll("\\s", " ") + '"';
+                context,
+                lossesByUser.entrySet(),
+                entry -> notices.sendNotice(
+                                entry.getKey(),
+                                room,
+                                name -> "Changes from other servers have arrived in " + name + ".",
+                                entry.getValue())
+                        .thenAccept(row -> entry.getValue()
+                                .forEach(loss -> reportedEvents.put(
+                                        row, loss.event().getId().toString()))));
     }
 }

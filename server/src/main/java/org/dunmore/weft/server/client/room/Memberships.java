@@ -27,6 +27,7 @@ import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.keys.EncryptionPolicy;
+import org.dunmore.weft.server.client.upgrade.CopyMark;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -67,6 +68,10 @@ public final class Memberships {
         context.gateway().setAccountPredicate(userId -> accounts.canBeInvited(userId) || accounts.mayLackUser(userId));
         new DeactivatedMembers(context, accounts, this).startSweeps();
         context.rooms().setLostJoinAuthor(this::authorLostJoin);
+    }
+
+    public InviteeServers getInviteeServers() {
+        return inviteeServers;
     }
 
     private void authorLostJoin(Room room, String userId) {
@@ -115,7 +120,7 @@ public final class Memberships {
     }
 
     /** Completes with the room when this server holds its history and may author the user's join. */
-    CompletableFuture<Room> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
+    public CompletableFuture<Room> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
         if (context.rooms().findRoom(roomId) == null
                 && !context.gateway().getRecovery().isRecovering(roomId)) {
             try {
@@ -157,7 +162,6 @@ public final class Memberships {
     /** An upgrade copies no leave, so the newest room of the chain that names the user decides. */
     private boolean hasDeparted(Room room, String userId) {
         return Stream.iterate(room, Objects::nonNull, this::findClaimedPredecessor)
-                .limit(UpgradeLinks.MAX_LINK_COUNT)
                 .filter(listed -> listed.getCurrentState().get(EventTypes.MEMBER, userId) != null)
                 .findFirst()
                 .map(listed -> getShownMembership(listed, userId) == Membership.LEAVE)
@@ -170,7 +174,7 @@ public final class Memberships {
     }
 
     /** Records that the user's own request to join has succeeded, which replaces any earlier request to leave. */
-    void confirmJoin(RoomId roomId, String userId) {
+    public void confirmJoin(RoomId roomId, String userId) {
         deferredLeaves.cancelLeave(roomId, userId);
     }
 
@@ -223,7 +227,7 @@ public final class Memberships {
         authorMemberEvent(room, sender, target, reason == null ? content : content.put("reason", reason));
     }
 
-    StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
+    public StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
         validateInvite(
                 target,
                 content,
@@ -311,7 +315,7 @@ public final class Memberships {
     }
 
     /** Returns the content of a member event, with the display name of a local user who joins or is invited. */
-    ObjectNode createContent(String target, Membership membership) {
+    public ObjectNode createContent(String target, Membership membership) {
         ObjectNode content = JsonFields.createObject().put("membership", membership.getJsonValue());
         return isPresent(membership) ? content.setAll(profiles.getLocalProfile(target)) : content;
     }
@@ -340,11 +344,11 @@ public final class Memberships {
         inviteeServers.requireVersionSupport(userId, version);
     }
 
-    static boolean isPresent(Membership membership) {
+    public static boolean isPresent(Membership membership) {
         return membership == Membership.JOIN || membership == Membership.INVITE || membership == Membership.KNOCK;
     }
 
-    Optional<RoomGateway.RemoteInvite> findRemoteInvite(String userId, RoomId roomId) {
+    public Optional<RoomGateway.RemoteInvite> findRemoteInvite(String userId, RoomId roomId) {
         return context.gateway().getInvites(userId).stream()
                 .filter(invite -> invite.roomId().equals(roomId))
                 .findAny();

@@ -51,7 +51,7 @@ public final class RoomAccess {
     }
 
     /** Passes a new room's first join to that callback, if it has a name that its user has chosen for the room. */
-    void reportInitialJoin(Room room) {
+    public void reportInitialJoin(Room room) {
         ownMembershipListener.accept(room, room.getEvent(1));
     }
 
@@ -182,7 +182,7 @@ public final class RoomAccess {
                 || room.getCurrentState().getJoinRule().equals("public");
     }
 
-    static EventBody createBody(String sender, String type, @Nullable String stateKey, ObjectNode content) {
+    public static EventBody createBody(String sender, String type, @Nullable String stateKey, ObjectNode content) {
         if (type.isEmpty()) {
             throw MatrixException.createInvalidParameterError("the event type must not be empty");
         }

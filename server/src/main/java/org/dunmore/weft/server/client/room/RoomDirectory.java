@@ -95,7 +95,7 @@ public final class RoomDirectory {
     }
 
     /** Lists {@code destinationId} in place of {@code roomId}. Returns false if that is not listed. */
-    boolean moveEntry(RoomId roomId, RoomId destinationId) {
+    public boolean moveEntry(RoomId roomId, RoomId destinationId) {
         boolean isPublished = publishedRooms.isPublished(roomId);
         if (isPublished) {
             setPublished(roomId, false);

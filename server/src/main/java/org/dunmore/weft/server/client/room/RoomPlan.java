@@ -29,8 +29,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The events that a {@code /createRoom} request asks for, in the order of the specification. */
-final class RoomPlan {
-    static final int ADMINISTRATOR_LEVEL = 100;
+public final class RoomPlan {
+    public static final int ADMINISTRATOR_LEVEL = 100;
 
     private static final int MAX_INVITES = 500;
     private static final int MAX_INITIAL_STATE_EVENTS = 100;
@@ -128,11 +128,11 @@ final class RoomPlan {
      * Returns whether {@code identifier} is a Matrix version that clients request for a feature, such as 9 for restricted
      * rooms. Every version of this server has those features.
      */
-    static boolean selectsDefaultVersion(@Nullable String identifier) {
+    public static boolean selectsDefaultVersion(@Nullable String identifier) {
         return identifier != null && identifier.matches("[6-9]|1[01]");
     }
 
-    static RoomVersion parseVersion(String parameterName, String identifier) {
+    public static RoomVersion parseVersion(String parameterName, String identifier) {
         RoomVersion version = RoomVersion.findVersion(identifier);
         if (version == null) {
             throw new MatrixException(
@@ -199,7 +199,7 @@ final class RoomPlan {
     }
 
     /** Applies the events to a temporary state graph, because an event that a room has stored cannot be removed. */
-    static void requireAuthorized(List<EventBody> bodies) {
+    public static void requireAuthorized(List<EventBody> bodies) {
         StateGraph graph = new StateGraph(new MemoryStore(), 0);
         EventCodec codec = new EventCodec();
         ServerKey placeholderKey = ServerKey.read(new ByteReader(new byte[ServerKey.BYTES]));

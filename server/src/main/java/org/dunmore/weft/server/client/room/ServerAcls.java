@@ -17,6 +17,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.push.Glob;
+import org.dunmore.weft.server.client.upgrade.StateWrite;
 import org.dunmore.weft.server.http.MatrixException;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -89,10 +90,9 @@ public record ServerAcls(ServerContext context, RoomAccess rooms) {
         Map<String, Boolean> changes = new TreeMap<>();
         deniedNames.forEach(name -> changes.put(name, true));
         for (StateEvent event : room.getCurrentState().selectEvents(StateCategory.SEAL)) {
-            StateWrite seal = new StateWrite(room, event);
+
             if (event.getStateKey().startsWith(StateChange.SERVER_SEAL_PREFIX)
-                    && seal.isBanOrSeal()
-                    && !seal.isAutomaticSeal()) {
+                    && new StateWrite(room, event).isManualSeal()) {
                 String name = event.getStateKey().substring(StateChange.SERVER_SEAL_PREFIX.length());
                 if (changes.remove(name) == null
                         && RoomAccess.getStateContent(room, EventTypes.SEAL, event.getStateKey())

@@ -28,6 +28,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.client.upgrade.UpgradeLinks;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -194,20 +195,7 @@ public final class SpaceRooms {
     @Nullable
     Room findAllowedRoom(List<RoomId> allowedIds, Predicate<Room> condition) {
         return AllowedRooms.findRoom(
-                context, allowedIds.stream().map(this::findNewestId).toList(), condition);
-    }
-
-    private RoomId findNewestId(RoomId roomId) {
-        RoomId newestId = roomId;
-        for (int linkCount = 0; linkCount < UpgradeLinks.MAX_LINK_COUNT; linkCount++) {
-            Room room = context.rooms().findRoom(newestId);
-            RoomId successorId = room == null ? null : links.findSuccessorId(room);
-            if (successorId == null) {
-                break;
-            }
-            newestId = successorId;
-        }
-        return newestId;
+                context, allowedIds.stream().map(links::findNewestId).toList(), condition);
     }
 
     private CompletableFuture<List<ObjectNode>> queryServer(Query query, String requesterId) {
@@ -294,7 +282,7 @@ public final class SpaceRooms {
         AllowedRooms.listRoomIds(room)
                 .forEach(roomId -> description
                         .withArrayProperty(ALLOWED_IDS)
-                        .add(findNewestId(roomId).toString()));
+                        .add(links.findNewestId(roomId).toString()));
         ArrayNode children = description.putArray(CHILDREN);
         if ("m.space".equals(description.path("room_type").stringValue(""))) {
             RoomView view = views.apply(room);
