@@ -151,6 +151,7 @@ public final class Eraser {
             queueRedactionsOfOriginals(room, event);
         });
         jobs.addJob(this::deleteObsoleteRows);
+        PackExpiry.startExpiring(context, jobs, timers);
     }
 
     /** Starts to delete the rooms that {@code usage} permits, unless one holds an unconfirmed redaction of an own event. */

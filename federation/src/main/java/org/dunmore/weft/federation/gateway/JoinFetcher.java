@@ -638,7 +638,7 @@ public final class JoinFetcher {
             RoomReplica replica = replicator.findReplica(roomId);
             if (fetch != null
                     && replica != null
-                    && !space.admitsRest(roomId, fetch, getRoomLength(), replica.getPendingEventCount())) {
+                    && !space.admitsRest(replica.getRoom(), fetch, replica.getPendingEventCount())) {
                 measuredFetch = null;
                 lacksSpace = true;
                 context.scheduler()

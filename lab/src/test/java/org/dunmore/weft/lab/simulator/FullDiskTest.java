@@ -152,11 +152,7 @@ class FullDiskTest {
         assertThat(fixture.hasEvent(1, lastId)).isTrue();
     }
 
-    /** The deleted history takes its space until a purge, which needs as much again. */
     @Test
-    @ExpectedToFail(
-            value = "short first events keep the estimate too low until the spare space is used",
-            withExceptions = AssertionError.class)
     void failedJoinLeavesSpaceForAPurgeIfOnlyTheLastEventsAreLong() {
         Simulation simulation = new Simulation(1, 2);
         simulation.disableEventChecks();

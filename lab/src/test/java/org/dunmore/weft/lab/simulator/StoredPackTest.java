@@ -2,8 +2,10 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -65,6 +67,34 @@ class StoredPackTest {
         fixture.simulation().runFor(30_000);
 
         assertThat(fixture.getRoom(2).getLength()).isEqualTo(lengthAfterBan);
+    }
+
+    @Test
+    void packsExpireAfterAWeekOfRunningTimeAndTheirEventsAreStillServed() {
+        fixture.splitNetwork(0);
+        fixture.sendMessages(0, 9000);
+        fixture.simulation().runFor(3_600_000);
+        addRunningDays(6);
+        assertThat(listStoredPacks(0)).hasSize(2);
+
+        addRunningDays(1);
+
+        assertThat(listStoredPacks(0)).isEmpty();
+        fixture.getNetwork().healNetwork();
+        fixture.awaitConvergence(0, 1, 2);
+    }
+
+    private void addRunningDays(int dayCount) {
+        KeyValueStore disk = fixture.getServer(0).getProcess().disk;
+        ByteBuffer clock =
+                ByteBuffer.wrap(disk.get(Table.RUNNING_TIME.createKey()).clone());
+        disk.put(
+                Table.RUNNING_TIME.createKey(),
+                clock.putLong(0, clock.getLong(0) + TimeUnit.DAYS.toMillis(dayCount))
+                        .array());
+        fixture.sendMessage(0);
+        fixture.restartServer(0, _ -> {});
+        fixture.simulation().runFor(2_000_000);
     }
 
     @Test

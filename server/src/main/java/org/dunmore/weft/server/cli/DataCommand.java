@@ -60,8 +60,15 @@ abstract class DataCommand implements Callable<Integer> {
     abstract String executeCommand(ServerConfig config) throws IOException;
 
     static String verifyDirectory(Path directory, MediaDirectory media, ServerConfig config) throws IOException {
+        return verifyDirectory(directory, media, config, DataVerifier.Signatures.ALL);
+    }
+
+    static String verifyDirectory(
+            Path directory, MediaDirectory media, ServerConfig config, DataVerifier.Signatures signatures)
+            throws IOException {
         TrustRoot trustRoot = PemFiles.readTrustRoot(config);
-        String content = DataVerifier.verifyDirectory(directory, PemFiles.readIdentity(config, trustRoot), trustRoot);
+        String content = DataVerifier.verifyDirectory(
+                directory, PemFiles.readIdentity(config, trustRoot), trustRoot, signatures);
         int uploadCount = media.verifyUploads();
         return uploadCount == 0 ? content : content + " (uploaded files: " + uploadCount + ")";
     }
@@ -169,7 +176,8 @@ abstract class DataCommand implements Callable<Integer> {
                 try (Database database = Database.openForSalvage(staging)) {
                     new MediaDirectory(staging).deleteErasedCopies(media, new OverlayStore(database), config.media());
                 }
-                String content = verifyDirectory(staging, new MediaDirectory(staging), config);
+                String content = verifyDirectory(
+                        staging, new MediaDirectory(staging), config, DataVerifier.Signatures.CHAIN_ENDS);
                 List<MediaId> lostIds = listLostUploads(config, staging);
                 output.publishDirectory();
                 return "Saved " + content + " in " + target + reportMissingUploads(lostIds);

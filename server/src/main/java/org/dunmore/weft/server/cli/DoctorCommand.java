@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,6 +49,8 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli assigns the fields.
 final class DoctorCommand implements Callable<Integer> {
     private static final long LOW_DISK_BYTES = 1L << 30;
+    private static final int MIN_LARGE_ROOM_EVENT_COUNT = 1000;
+    private static final int MAX_LARGE_ROOM_COUNT = 3;
     private static final long MAX_CLOCK_OFFSET_MILLIS = 120_000;
     private static final int HTTPS_WARNING_DAYS = 21;
     private static final int DIAL_TIMEOUT_MILLIS = 5000;
@@ -99,6 +102,7 @@ final class DoctorCommand implements Callable<Integer> {
             checkServedHttps(status, setup.httpsExpiryMillis());
             checkReleases(status);
             checkDisk(status);
+            printLargestRooms(status);
             checkDamage(status);
             checkClock(status.clockOffsetMs());
             checkPeers(status, config.federation().seeds());
@@ -242,6 +246,23 @@ final class DoctorCommand implements Callable<Integer> {
                     free + "; messages are refused until " + (SpaceLevel.RESERVED.getResumeBytes() >> 20)
                             + " MiB are free");
         }
+    }
+
+    private void printLargestRooms(ServerStatus status) {
+        long totalCount = status.rooms().stream()
+                .mapToLong(ServerStatus.RoomRow::eventCount)
+                .sum();
+        status.rooms().stream()
+                .filter(room -> room.eventCount() >= MIN_LARGE_ROOM_EVENT_COUNT)
+                .sorted(Comparator.comparingInt(ServerStatus.RoomRow::eventCount)
+                        .reversed())
+                .limit(MAX_LARGE_ROOM_COUNT)
+                .forEach(room -> printFinding(
+                        Level.OK,
+                        "large room",
+                        room.roomId() + (room.name().equals(room.roomId()) ? "" : " (" + room.name() + ")") + " has "
+                                + room.eventCount() + " events, " + 100L * room.eventCount() / totalCount
+                                + "% of all"));
     }
 
     private void checkDamage(ServerStatus status) {

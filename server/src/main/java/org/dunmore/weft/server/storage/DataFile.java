@@ -4,25 +4,27 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds of files that hold the content of a database. Each is only appended to. */
 enum DataFile {
-    TABLE("[0-9]+\\.sst"),
-    BLOB("[0-9]+\\.blob"),
-    VALUES("[0-9]+\\." + ValueLog.FILE_EXTENSION),
-    LOG("[0-9]+\\.log"),
-    MANIFEST("MANIFEST-[0-9]+");
+    TABLE("", ".sst"),
+    BLOB("", ".blob"),
+    VALUES("", "." + ValueLog.FILE_EXTENSION),
+    LOG("", ".log"),
+    MANIFEST("MANIFEST-", "");
 
     /** Sorts the names of one kind by their numbers. */
     static final Comparator<String> NAME_ORDER =
             Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
-    private final Pattern namePattern;
+    private final String prefix;
+    private final String suffix;
 
-    DataFile(String namePattern) {
-        this.namePattern = Pattern.compile(namePattern);
+    /** A name has a number between {@code prefix} and {@code suffix}. */
+    DataFile(String prefix, String suffix) {
+        this.prefix = prefix;
+        this.suffix = suffix;
     }
 
     /** Returns null for the name of any other file. */
@@ -52,7 +54,12 @@ enum DataFile {
     }
 
     boolean matchesName(String name) {
-        return namePattern.matcher(name).matches();
+        int endIndex = name.length() - suffix.length();
+        int index = prefix.length();
+        while (index < endIndex && name.charAt(index) >= '0' && name.charAt(index) <= '9') {
+            index++;
+        }
+        return index == endIndex && index > prefix.length() && name.startsWith(prefix) && name.endsWith(suffix);
     }
 
     /** Returns the files of this kind in {@code directory}, oldest first. */

@@ -26,8 +26,20 @@ import org.dunmore.weft.server.config.ConfigException;
 public final class DataVerifier {
     private DataVerifier() {}
 
+    /** The signatures to verify. Each takes twenty times as long as the other checks of its event. */
+    public enum Signatures {
+        ALL,
+        /** Those of the ends of the chains, which cover all earlier events by their hashes. Only checksums cover the others. */
+        CHAIN_ENDS
+    }
+
     /** Returns a description of the content. Throws {@link ConfigException} or {@link StorageException}. */
     public static String verifyDirectory(Path directory, ServerIdentity identity, TrustRoot trustRoot) {
+        return verifyDirectory(directory, identity, trustRoot, Signatures.ALL);
+    }
+
+    public static String verifyDirectory(
+            Path directory, ServerIdentity identity, TrustRoot trustRoot, Signatures signatures) {
         if (!Database.hasDatabase(directory) && Files.notExists(directory.resolve(Mirror.DIRECTORY_NAME))) {
             throw new ConfigException(directory + " holds no Weft data");
         }
@@ -39,7 +51,7 @@ public final class DataVerifier {
             StoreRepair.repairOnce(store, identity);
             List<Room> rooms = new RoomRegistry(store, identity, System::currentTimeMillis).getRooms();
             for (Room room : rooms) {
-                verifyRoom(store, room, trustRoot);
+                verifyRoom(store, room, trustRoot, signatures);
                 new IndexVerifier(store, room).verifyIndexes();
             }
             return rooms.stream().mapToLong(Room::getLength).sum() + " events in " + rooms.size() + " rooms";
@@ -66,7 +78,7 @@ public final class DataVerifier {
         }
     }
 
-    private static void verifyRoom(KeyValueStore store, Room room, TrustRoot trustRoot) {
+    private static void verifyRoom(KeyValueStore store, Room room, TrustRoot trustRoot, Signatures signatures) {
         for (Origin origin : room.getChains().getOrigins()) {
             ServerCertificate stored = origin.getCertificate();
             ServerCertificate verified = trustRoot.verifyCertificate(stored.encoded());
@@ -74,7 +86,7 @@ public final class DataVerifier {
                 throw new MalformedDataException("room " + room.getId() + " has a wrong origin " + stored.name());
             }
         }
-        BitSet uncoveredPositions = new BitSet();
+        BitSet endPositions = new BitSet();
         for (int position = 0; position < room.getLength(); position++) {
             StoredEvent stored = room.getEvent(position);
             if (stored.isEvicted()) {
@@ -85,28 +97,40 @@ public final class DataVerifier {
                         "is evicted, but the key of its chunk is missing");
             } else {
                 verifyEvent(room, stored);
+                if (signatures == Signatures.ALL) {
+                    verifySignature(room, stored);
+                }
             }
             // Coverage passes from an event to its previous, so only the end of each chain needs its own signature.
-            uncoveredPositions.set(position, !stored.hasSignature());
+            endPositions.set(position);
             if (stored.getSequence() > 1) {
-                uncoveredPositions.clear(stored.getParentPositions()[0]);
+                endPositions.clear(stored.getParentPositions()[0]);
             }
         }
-        if (!uncoveredPositions.isEmpty()) {
-            requireProperty(false, room, room.getEvent(uncoveredPositions.nextSetBit(0)), "is covered by no signature");
-        }
+        endPositions.stream().mapToObj(room::getEvent).forEach(stored -> {
+            requireProperty(stored.hasSignature(), room, stored, "is covered by no signature");
+            if (!stored.isEvicted()) {
+                verifySignature(room, stored);
+            }
+        });
+    }
+
+    private static void verifySignature(Room room, StoredEvent stored) {
+        byte[] signature = stored.getSignature();
+        requireProperty(
+                signature == null
+                        || Ed25519.verifySignature(
+                                room.getOrigin(stored).getCertificate().key(),
+                                EventCodec.getSignedBytes(stored.getId()),
+                                signature),
+                room,
+                stored,
+                "has an invalid signature");
     }
 
     private static void verifyEvent(Room room, StoredEvent stored) {
         Event event = room.rebuildEvent(stored);
         requireProperty(event.id().equals(stored.getId()), room, stored, "does not match its hash");
-        byte[] signature = stored.getSignature();
-        requireProperty(
-                signature == null
-                        || Ed25519.verifySignature(event.origin(), EventCodec.getSignedBytes(event.id()), signature),
-                room,
-                stored,
-                "has an invalid signature");
         if (!stored.isMerge()) {
             String originName = room.getOrigin(stored).getCertificate().name();
             requireProperty(

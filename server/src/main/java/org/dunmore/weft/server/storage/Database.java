@@ -124,6 +124,10 @@ public final class Database implements AutoCloseable {
     }
 
     private Database(Path directory, Mode mode) {
+        this(directory, mode, false);
+    }
+
+    private Database(Path directory, Mode mode, boolean delaysCompaction) {
         boolean readOnly = mode == Mode.VERIFY || mode == Mode.SALVAGE;
         this.directory = directory;
         swapDirectory = readOnly ? Path.of(System.getProperty("java.io.tmpdir")) : directory;
@@ -154,6 +158,7 @@ public final class Database implements AutoCloseable {
             throw new StorageException("cannot open data_directory " + directory, e);
         }
         options = new EngineOptions(!logFiles.isEmpty() || !hasDatabase(directory));
+        options.getOptions().setDisableAutoCompactions(delaysCompaction);
         valueLog = new ValueLog(directory, mirrored ? mirror::copyFile : _ -> {});
         if (mirrored) {
             options.setMirror(mirror);
@@ -196,6 +201,11 @@ public final class Database implements AutoCloseable {
         }
     }
 
+    /** Like the constructor, but nothing is compacted before {@link #startScrubbing}, because a start needs the core. */
+    static Database openForStart(Path directory) {
+        return new Database(directory, Mode.SERVE, true);
+    }
+
     /** Opens an existing database without changing any file. Fails if the write-ahead log is damaged or incomplete. */
     static Database openForVerification(Path directory) {
         return new Database(directory, Mode.VERIFY);
@@ -223,10 +233,17 @@ public final class Database implements AutoCloseable {
     }
 
     /**
-     * Starts the background scrub. Its result completes when the database has damage that it cannot repair while it is
+     * Starts compactions and the background scrub. Its result completes when the database has damage that it cannot repair while it is
      * open.
      */
     public CompletableFuture<StorageException> startScrubbing() {
+        try {
+            rocks.setOptions(MutableColumnFamilyOptions.builder()
+                    .setDisableAutoCompactions(false)
+                    .build());
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot write to " + directory, e);
+        }
         getScrubber().startThread();
         return unrepairedDamage;
     }

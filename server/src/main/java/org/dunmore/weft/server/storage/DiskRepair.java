@@ -28,7 +28,7 @@ public final class DiskRepair {
             finishInstallation(directory);
             boolean thorough = DamageMarker.isPresent(directory);
             try {
-                return thorough ? verifyOrClose(new Database(directory)) : new Database(directory);
+                return thorough ? verifyOrClose(Database.openForStart(directory)) : Database.openForStart(directory);
             } catch (StorageException e) {
                 if (!e.isDamage() || !DamageMarker.createFile(directory, e)) {
                     throw e;
@@ -133,7 +133,7 @@ public final class DiskRepair {
         try (var _ = lockDirectory(directory)) {
             StoreRebuild.rebuildStore(directory, identity, damage);
         }
-        return new Database(directory);
+        return Database.openForStart(directory);
     }
 
     /** Takes RocksDB's lock until the result is closed. */

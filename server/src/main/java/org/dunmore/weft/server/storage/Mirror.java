@@ -110,9 +110,10 @@ final class Mirror implements AutoCloseable {
                 repairFromParity(name, () -> true);
             }
         }
+        String log = findNewestName(DataFile.LOG);
         for (Map.Entry<String, MirroredFile> entry : filesByName.entrySet()) {
             String name = entry.getKey();
-            boolean isRequired = name.equals(mirroredManifest) || name.equals(findNewestName(DataFile.LOG));
+            boolean isRequired = name.equals(mirroredManifest) || name.equals(log);
             if (!isRequired && Files.notExists(directory.resolve(name))) {
                 entry.getValue().comparePages(true, () -> true);
                 recreatedNames.add(name);
@@ -127,7 +128,6 @@ final class Mirror implements AutoCloseable {
             DurableFiles.syncPath(current);
             reportRepair("CURRENT", "was damaged or missing, and was written again");
         }
-        String log = findNewestName(DataFile.LOG);
         if (mirroredManifest != null && log != null && CommitMarker.readContent(directory) == null) {
             CommitMarker.recreateFile(
                     directory, LogFileReader.readLastSequenceNumber(DataFile.LOG.listFiles(directory)));

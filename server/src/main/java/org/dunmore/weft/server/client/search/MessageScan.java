@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -20,7 +21,7 @@ import org.dunmore.weft.core.view.Relation;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Finds one page of the newest matching events by reading the blocks of the logs that {@link BlockFilters} admit. */
+/** Finds one page of the newest matching events by reading the blocks that {@link BlockFilters} admit, the newest of all rooms first. See journal/large-histories.md. */
 public final class MessageScan {
     /** The searched content property of each event type. */
     public static final Map<String, String> PROPERTIES_BY_TYPE =
@@ -28,6 +29,15 @@ public final class MessageScan {
 
     /** After this many matches, the text of an event that cannot be on the page is not read. */
     private static final int MAX_COUNTED_MATCHES = 1000;
+
+    /** A page ends early after this work, in events read, which takes about half a second. */
+    static final int MAX_PAGE_WORK = 400_000;
+
+    /** The work of testing a block's filter. */
+    private static final int FILTER_WORK = 12;
+
+    /** The work of an event whose text is parsed. */
+    private static final int PARSE_WORK = 8;
 
     private static final String EDIT_MARKER = "* ";
     private static final int ROWS_PER_CLOCK_READ = 16;
@@ -37,9 +47,15 @@ public final class MessageScan {
     private final Set<String> properties;
     private final int limit;
     private final @Nullable SearchHit upperBound;
-    private final ArrayDeque<Room> rooms;
+    private final ArrayDeque<Room> unqueuedRooms;
+    private final PriorityQueue<BlockQueue> queues =
+            new PriorityQueue<>(Comparator.comparingLong(BlockQueue::getRank).reversed());
     private final PriorityQueue<SearchHit> hits = new PriorityQueue<>();
-    private int endPosition = Integer.MAX_VALUE;
+    private long remainingWork;
+
+    /** The next event of the first queue's block is before this position, or -1 if that block has not begun. */
+    private int endPosition = -1;
+
     private int matchCount;
 
     /** The read whose fetch the scan is waiting for, or has waited for in vain. */
@@ -58,8 +74,10 @@ public final class MessageScan {
             SearchTerms terms,
             Set<String> properties,
             int limit,
-            @Nullable SearchHit upperBound) {
-        this.rooms = new ArrayDeque<>(terms.getWords().isEmpty() ? List.of() : rooms);
+            @Nullable SearchHit upperBound,
+            long maxWork) {
+        remainingWork = maxWork;
+        unqueuedRooms = new ArrayDeque<>(terms.getWords().isEmpty() ? List.of() : rooms);
         this.filters = filters;
         this.terms = terms;
         this.properties = properties;
@@ -67,35 +85,65 @@ public final class MessageScan {
         this.upperBound = upperBound;
     }
 
-    /** Returns the room of the next slice, or null when the scan is complete. */
-    public @Nullable Room findCurrentRoom() {
-        return rooms.peek();
+    /** Returns whether the page is settled, and the count is too or has no work left. */
+    public boolean isComplete() {
+        if (!unqueuedRooms.isEmpty() || endPosition >= 0) {
+            return false;
+        }
+        if (queues.isEmpty()) {
+            return true;
+        }
+        long rank = queues.element().getRank();
+        boolean isPageSettled = rank == BlockQueue.COUNT_ONLY
+                || (hits.size() > limit && rank < hits.element().timestamp());
+        // The token of a page that ends early must be below that of the request.
+        return remainingWork <= 0 ? rank < getMaxMillis() : isPageSettled && matchCount >= MAX_COUNTED_MATCHES;
     }
 
-    /** Reads the current room until {@code deadlineNanos}. {@code visibility} tests the position of each match. */
-    public void scanSlice(IntPredicate visibility, long deadlineNanos) {
-        Room room = rooms.element();
-        room.getEvictedHistory().requireCompleteLog();
-        endPosition = Math.min(endPosition, room.getLength());
-        while (endPosition > 0) {
-            if (endPosition % BlockFilters.BLOCK_EVENT_COUNT == 0
-                    && !filters.mayMatchBlock(room, endPosition / BlockFilters.BLOCK_EVENT_COUNT - 1, terms)) {
-                endPosition -= BlockFilters.BLOCK_EVENT_COUNT;
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    return;
-                }
-                continue;
+    /** Reads until {@code deadlineNanos}. {@code visibility} tests the room and the position of each match. */
+    public void scanSlice(BiPredicate<Room, Integer> visibility, long deadlineNanos) {
+        do {
+            if (unqueuedRooms.isEmpty()) {
+                scanBlock(queues.element(), visibility, deadlineNanos);
+            } else {
+                unqueuedRooms.element().getEvictedHistory().requireCompleteLog();
+                addQueue(new BlockQueue(unqueuedRooms.remove(), new BlockTimes(filters.store()), getMaxMillis()));
             }
-            StoredEvent event = room.getEvent(endPosition - 1);
+        } while (!isComplete() && System.nanoTime() - deadlineNanos <= 0);
+    }
+
+    private long getMaxMillis() {
+        return upperBound == null ? Long.MAX_VALUE : upperBound.timestamp();
+    }
+
+    private void addQueue(BlockQueue queue) {
+        if (!queue.isEmpty() && !queue.getRoom().isDeleted()) {
+            queues.add(queue);
+        }
+    }
+
+    private void scanBlock(BlockQueue queue, BiPredicate<Room, Integer> visibility, long deadlineNanos) {
+        Room room = queue.getRoom();
+        int startPosition = queue.getStartPosition();
+        if (endPosition < 0) {
+            remainingWork -= FILTER_WORK;
+            endPosition = filters.mayMatchBlock(room, startPosition / BlockFilters.BLOCK_EVENT_COUNT, terms)
+                    ? queue.getEndPosition()
+                    : startPosition;
+        }
+        IntPredicate roomVisibility = position -> visibility.test(room, position);
+        while (endPosition > startPosition && !room.isDeleted()) {
             // The position advances only after the read, which is repeated if it meets evicted history.
-            boolean candidate = visitEvent(room, event, visibility);
+            boolean candidate = visitEvent(room, room.getEvent(endPosition - 1), roomVisibility);
             endPosition--;
+            remainingWork -= candidate ? PARSE_WORK : 1;
             if ((candidate || endPosition % ROWS_PER_CLOCK_READ == 0) && System.nanoTime() - deadlineNanos > 0) {
                 return;
             }
         }
-        rooms.remove();
-        endPosition = Integer.MAX_VALUE;
+        endPosition = -1;
+        queues.remove().removeBlock();
+        addQueue(queue);
     }
 
     /** Returns whether the event's text was parsed. */
@@ -132,24 +180,40 @@ public final class MessageScan {
      * EvictedContentException} if a skipped event may be the first of them.
      */
     public List<SearchHit> listHits() {
+        SearchHit unreadBound = findUnreadBound();
         List<SearchHit> result = hits.stream()
                 .filter(hit -> newestSkipped == null || hit.compareTo(newestSkipped) > 0)
+                .filter(hit -> unreadBound == null || hit.compareTo(unreadBound) > 0)
                 .sorted(Comparator.reverseOrder())
                 .toList();
-        if (result.isEmpty() && hasSkippedEvents()) {
+        if (result.isEmpty() && precedesUnreadBound(newestSkipped)) {
             throw requireNonNull(lastMiss);
         }
         return result;
     }
 
-    /** Returns whether an unread event may follow {@link #listHits}, so that the page is not the last. */
-    public boolean hasSkippedEvents() {
-        return newestSkipped != null;
+    /** Returns the token of the page after one that has all {@link #listHits}, or null if that is the last page. */
+    public @Nullable SearchHit findNextBound() {
+        return precedesUnreadBound(newestSkipped) ? listHits().getLast() : findUnreadBound();
     }
 
-    /** Returns null if the scan has skipped events. */
+    private boolean precedesUnreadBound(@Nullable SearchHit hit) {
+        SearchHit unreadBound = findUnreadBound();
+        return hit != null && (unreadBound == null || hit.compareTo(unreadBound) > 0);
+    }
+
+    /** Returns a value above every event that may be on this page or a later one, and that the scan has not reached. */
+    private @Nullable SearchHit findUnreadBound() {
+        return queues.isEmpty() || queues.element().getRank() == BlockQueue.COUNT_ONLY
+                ? null
+                : new SearchHit(queues.element().getRank(), Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+
+    /** Returns null if unread events may add to the count. */
     public @Nullable Integer getMatchCount() {
-        return skipsEvictedEvents ? null : Math.min(matchCount, MAX_COUNTED_MATCHES);
+        return skipsEvictedEvents || (matchCount < MAX_COUNTED_MATCHES && !queues.isEmpty())
+                ? null
+                : Math.min(matchCount, MAX_COUNTED_MATCHES);
     }
 
     private boolean isBelowBound(SearchHit hit) {

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.search;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,13 +32,17 @@ public record SearchEndpoint(TimelineServices services, BlockFilters filters) {
         SearchCriteria criteria = SearchCriteria.fromJson(category);
         request.addRetainedBytes(criteria.filter().estimateRetainedBytes());
         String token = request.findQueryParameter("next_batch");
+        List<Room> rooms = listRooms(viewer, criteria.filter());
+        request.addRetainedBytes(Math.toIntExact(
+                rooms.stream().mapToLong(BlockQueue::estimateBytes).sum()));
         MessageScan scan = new MessageScan(
-                listRooms(viewer, criteria.filter()),
+                rooms,
                 filters,
                 criteria.terms(),
                 criteria.properties(),
                 criteria.getLimit(),
-                token == null || token.isEmpty() ? null : SearchHit.parseToken(token));
+                token == null || token.isEmpty() ? null : SearchHit.parseToken(token),
+                MessageScan.MAX_PAGE_WORK);
         Supplier<CompletableFuture<Response>> search = () -> continueSearch(request, viewer, criteria, scan);
         return EvictedReads.retryRead(search)
                 .exceptionallyCompose(failure -> scan.skipEvictedEvents(requireNonNullElse(failure.getCause(), failure))
@@ -50,13 +55,15 @@ public record SearchEndpoint(TimelineServices services, BlockFilters filters) {
             Request request, Viewer viewer, SearchCriteria criteria, MessageScan scan) {
         SearchResponse response = new SearchResponse(services, viewer, criteria, scan);
         CompletableFuture<Response> future = services.workQueue().runSlices(viewer.userId(), () -> {
-            Room room = scan.findCurrentRoom();
-            if (room == null) {
+            if (scan.isComplete()) {
                 return response.renderSlice();
             }
-            RoomReader reader = services.openReader(viewer, room);
+            Map<Room, RoomReader> readers = new HashMap<>();
             scan.scanSlice(
-                    position -> isResult(reader, position, criteria.filter()),
+                    (room, position) -> isResult(
+                            readers.computeIfAbsent(room, _ -> services.openReader(viewer, room)),
+                            position,
+                            criteria.filter()),
                     System.nanoTime() + WorkQueue.TURN_NANOS);
             return null;
         });

@@ -9,7 +9,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 
-/** Builds the missing {@link BlockFilters} outside catch-ups, and deletes those that describe erased text. */
+/** Builds the missing {@link BlockTimes} and {@link BlockFilters} outside catch-ups, and deletes those that describe erased text. */
 public final class SearchIndexer {
     private static final int PERIOD_SECONDS = 2;
 
@@ -22,6 +22,9 @@ public final class SearchIndexer {
     /** Limits the work to a fifth of the event loop, at which the loop does not yet batch its polls. */
     private static final int PAUSE_FACTOR = 4;
 
+    /** The blocks whose times one task stores, in about 3 ms. */
+    private static final int TIMED_BLOCKS_PER_TASK = 8;
+
     private final ServerContext context;
 
     private final BlockFilters filters;
@@ -29,6 +32,9 @@ public final class SearchIndexer {
     /** For each room, the blocks that are known to have a filter. */
     private final Map<Room, BitSet> indexedBlocks = new HashMap<>();
 
+    private final BlockTimes times;
+    private final Map<Room, Integer> timedBlockCounts = new HashMap<>();
+    private final ArrayDeque<Room> untimedRooms = new ArrayDeque<>();
     private final ArrayDeque<Room> pendingRooms = new ArrayDeque<>();
     private boolean running;
     private int remainingDelayPeriods = DELAY_PERIOD_COUNT;
@@ -36,7 +42,7 @@ public final class SearchIndexer {
 
     private SearchIndexer(ServerContext context) {
         this.context = context;
-
+        times = new BlockTimes(context.store());
         filters = new BlockFilters(context.store());
     }
 
@@ -44,6 +50,8 @@ public final class SearchIndexer {
         SearchIndexer indexer = new SearchIndexer(context);
         context.rooms().addDeletionListener(room -> {
             indexer.indexedBlocks.remove(room);
+            indexer.timedBlockCounts.remove(room);
+            indexer.untimedRooms.remove(room);
             indexer.pendingRooms.remove(room);
         });
         context.rooms().addErasureListener((room, position, _) -> indexer.invalidateBlock(room, position));
@@ -64,8 +72,10 @@ public final class SearchIndexer {
                 || context.gateway().getCatchUpState() != RoomGateway.CatchUpState.NONE;
         lastEventCount = eventCount;
         remainingDelayPeriods = catchingUp ? DELAY_PERIOD_COUNT : Math.max(0, remainingDelayPeriods - 1);
+        untimedRooms.clear();
         pendingRooms.clear();
         if (remainingDelayPeriods == 0 && context.commitGate().isStorageAvailable()) {
+            context.rooms().getRooms().stream().filter(this::hasUntimedBlock).forEach(untimedRooms::add);
             context.rooms().getRooms().stream().filter(this::hasUnindexedBlock).forEach(pendingRooms::add);
             if (!running) {
                 indexNextBlock();
@@ -74,18 +84,18 @@ public final class SearchIndexer {
     }
 
     private void indexNextBlock() {
-        Room room = pendingRooms.peek();
         running = false;
-        boolean loopIsBusy = context.pollInterval().getNanos() > 0;
-        if (room == null || loopIsBusy || context.gateway().getCatchUpState() != RoomGateway.CatchUpState.NONE) {
+        // Times cost a twentieth of a filter, and bound a search's first page, so a busy loop stores them too.
+        boolean hasWork = !untimedRooms.isEmpty()
+                || (!pendingRooms.isEmpty() && context.pollInterval().getNanos() == 0);
+        if (!hasWork || context.gateway().getCatchUpState() != RoomGateway.CatchUpState.NONE) {
             return;
         }
         long startNanos = System.nanoTime();
-        int blockIndex = getIndexedBlocks(room).nextClearBit(0);
-        filters.storeMissingFilter(room, blockIndex);
-        getIndexedBlocks(room).set(blockIndex);
-        if (!hasUnindexedBlock(room)) {
-            pendingRooms.remove();
+        if (untimedRooms.isEmpty()) {
+            storeNextFilter(pendingRooms.element());
+        } else {
+            storeNextTimes(untimedRooms.element());
         }
         running = true;
         var _ = context.eventLoop()
@@ -95,6 +105,29 @@ public final class SearchIndexer {
                                 PAUSE_FACTOR * (System.nanoTime() - startNanos),
                                 TimeUnit.SECONDS.toNanos(PERIOD_SECONDS)),
                         TimeUnit.NANOSECONDS);
+    }
+
+    private void storeNextFilter(Room room) {
+        int blockIndex = getIndexedBlocks(room).nextClearBit(0);
+        filters.storeMissingFilter(room, blockIndex);
+        getIndexedBlocks(room).set(blockIndex);
+        if (!hasUnindexedBlock(room)) {
+            pendingRooms.remove();
+        }
+    }
+
+    private void storeNextTimes(Room room) {
+        for (int count = 0; count < TIMED_BLOCKS_PER_TASK && hasUntimedBlock(room); count++) {
+            times.appendBlock(room, timedBlockCounts.merge(room, 1, Integer::sum) - 1);
+        }
+        if (!hasUntimedBlock(room)) {
+            untimedRooms.remove();
+        }
+    }
+
+    private boolean hasUntimedBlock(Room room) {
+        int blockCount = room.getLength() / BlockFilters.BLOCK_EVENT_COUNT;
+        return blockCount > 0 && timedBlockCounts.computeIfAbsent(room, times::countBlocks) < blockCount;
     }
 
     private boolean hasUnindexedBlock(Room room) {

@@ -85,7 +85,7 @@ final class SearchResponse {
                 && output.getBytes().size() < HistoryScan.MAX_PAGE_BYTES) {
             advanceHit(hits.get(hitIndex));
         } else {
-            endResults(hitIndex < hits.size() || scan.hasSkippedEvents() ? hits.get(hitIndex - 1) : null);
+            endResults(hitIndex < hits.size() ? hits.get(hitIndex - 1) : scan.findNextBound());
         }
         return null;
     }
