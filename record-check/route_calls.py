@@ -255,6 +255,21 @@ def call_admin_data_routes(call: CallRoute, values: Json) -> None:
     call("POST /withheld_rows/accept", {})
 
 
+def call_operator_routes(call: CallRoute, values: Json) -> None:
+    """The requests that would remove users or hide messages are refused, or are dry runs."""
+    synapse_room, unknown_id = f"/_synapse/admin/v1{ROOM}", "!" + "A" * 43
+    for path in ("/v1/server_version", "/v2/users", "/v1/rooms", f"/v1{ROOM}", f"/v1{ROOM}/members"):
+        call(f"GET /_synapse/admin{path}")
+    for path in ("/audit_log", f"{ROOM}/transcript", "/retirement"):
+        call(f"GET {path}")
+    call(f"POST {synapse_room}/make_room_admin", {"user_id": values["userId"]})
+    call(f"PUT {synapse_room}/block", {"block": True}, roomId=unknown_id)
+    call(f"DELETE {synapse_room}", {}, roomId=unknown_id, expected_status=404)
+    call(f"POST {ROOM}/retire", {"servers": []}, expected_status=400)
+    call("POST /retirement", {"dry_run": True})
+    call("POST /containments", {"server_name": "none", "since_ts": 0}, expected_status=404)
+
+
 def call_bundle_routes(call_writer: CallRoute, call_recipient: CallRoute, recipient_name: str) -> None:
     export_id = call_writer("POST /bundle_exports", {"server_name": recipient_name}).get("id")
     bundle = call_writer("GET /bundle_exports/{id}", id=export_id)

@@ -86,6 +86,7 @@ class RouteWorkload(Workload):
         route_calls.call_report_routes(call, call_admin, self.values)
         route_calls.call_admin_account_routes(call_admin, self.values)
         route_calls.call_admin_data_routes(call_admin, self.values)
+        route_calls.call_operator_routes(call_admin, self.values)
         if checkpoint_name := call_admin("POST /checkpoints", {}).get("name"):
             shutil.rmtree(Path(cluster.servers[server]["data_directory"]) / checkpoint_name)
         route_calls.call_membership_routes(call, self.values)

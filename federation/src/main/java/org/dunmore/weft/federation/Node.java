@@ -330,10 +330,14 @@ public final class Node implements Protocol, RoomGateway {
                 .startDeletingRooms(new ForgottenRoomDeleter.Usage(
                                 isUnusedByClients,
                                 consumer -> media == null ? () -> false : media.startUploadScan(consumer))
-                        .addCondition(room ->
-                                ownEvents.hasDeliveredLastEvents(requireNonNull(replicator.findReplica(room.getId()))))
+                        .addCondition(this::hasDeliveredLastEvents)
                         .addCondition(room -> !bundles.getUnjoinedRooms().isRetained(room.getId()))
                         .addCondition(room -> !invites.listInvitedRoomIds().contains(room.getId())));
+    }
+
+    /** See {@link OwnEventDelivery#hasDeliveredLastEvents}. */
+    public boolean hasDeliveredLastEvents(Room room) {
+        return ownEvents.hasDeliveredLastEvents(requireNonNull(replicator.findReplica(room.getId())));
     }
 
     @Override

@@ -158,6 +158,11 @@ public enum Table {
     KNOCKS(0x72, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ABUSE_REPORTS(0x73, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
 
+    // The operator: 0x74-0x75
+    AUDIT_LOG(0x74, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
+    /** The blocked rooms, and the cutoff of earlier keys' credentials. */
+    OPERATOR_DECISIONS(0x75, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
+
     // Admission: 0x90-0x91
     FLOODING_KEYS(0x90, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     DELIVERED_FORKS(0x91, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -72,6 +73,7 @@ public final class Eraser {
     private final ProofPublisher republisher;
     private final ProofRequests requests;
     private final ProofSigner signer;
+    private @Nullable ForgottenRoomDeleter roomDeleter;
     private final ReceivedProofs receivedProofs;
     private final LegacyNotices notices;
     private final ExpiryPulls expiryPulls;
@@ -156,16 +158,20 @@ public final class Eraser {
 
     /** Starts to delete the rooms that {@code usage} permits, unless one holds an unconfirmed redaction of an own event. */
     public void startDeletingRooms(ForgottenRoomDeleter.Usage usage) {
-        new ForgottenRoomDeleter(
-                        context,
-                        gateway,
-                        jobs,
-                        timers,
-                        topLevelServers,
-                        quarantineMillis,
-                        usage.addCondition(room ->
-                                streamQueuedRedactions(room).noneMatch(redaction -> targetsOwnEvent(room, redaction))))
-                .startDeleting();
+        roomDeleter = new ForgottenRoomDeleter(
+                context,
+                gateway,
+                jobs,
+                timers,
+                topLevelServers,
+                quarantineMillis,
+                usage.addCondition(
+                        room -> streamQueuedRedactions(room).noneMatch(redaction -> targetsOwnEvent(room, redaction))));
+        roomDeleter.startDeleting();
+    }
+
+    public ForgottenRoomDeleter getRoomDeleter() {
+        return Objects.requireNonNull(roomDeleter);
     }
 
     /** Completes once the fetched history of a room may be shown, because its expired messages are hidden. */

@@ -1,8 +1,10 @@
 package org.dunmore.weft.federation.erasure;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +30,7 @@ public final class ForgottenRoomDeleter {
     private static final long MIN_CHECK_INTERVAL_MILLIS = 1000;
     private static final long MAX_CHECK_INTERVAL_MILLIS = 600_000;
     private static final long SHORT_SPACE_INTERVAL_MILLIS = 3000;
+    private static final long SKIP_TIMEOUT_MILLIS = 120_000;
 
     /** After this running time, the own events that a new copy lacks count as lost, and the server may fork its chain. */
     private static final long RETURN_TIMEOUT_MILLIS = Eraser.DEFAULT_QUARANTINE.toMillis();
@@ -53,12 +56,16 @@ public final class ForgottenRoomDeleter {
 
     private final NodeContext context;
     private final RoomGateway gateway;
+    private final BackgroundJobs jobs;
     private final StoredTimers timers;
     private final TopLevelServers topLevelServers;
     private final long quarantineMillis;
     private final Usage usage;
     private final Alarm alarm;
     private boolean isPassQueued;
+
+    /** Until this monotonic time, each of these rooms needs no quarantine, and passes are frequent. */
+    private final Map<RoomId, Long> skipDeadlinesByRoom = new HashMap<>();
 
     ForgottenRoomDeleter(
             NodeContext context,
@@ -70,6 +77,7 @@ public final class ForgottenRoomDeleter {
             Usage usage) {
         this.context = context;
         this.gateway = gateway;
+        this.jobs = jobs;
         this.timers = timers;
         this.topLevelServers = topLevelServers;
         this.quarantineMillis = quarantineMillis;
@@ -93,14 +101,40 @@ public final class ForgottenRoomDeleter {
         schedulePass();
     }
 
+    /** Deletes the room as soon as all other conditions hold, if they do within {@link #SKIP_TIMEOUT_MILLIS}. */
+    public void skipQuarantine(RoomId roomId) {
+        skipDeadlinesByRoom.put(roomId, context.scheduler().getNow() + SKIP_TIMEOUT_MILLIS);
+        if (!isPassQueued) {
+            schedulePass();
+        }
+    }
+
+    /** Completes with whether an upload of this server keeps {@code room}. */
+    public CompletableFuture<Boolean> citesUploads(Room room) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        BooleanSupplier scan = usage.startUploadScan.apply(citingRoom -> {
+            if (citingRoom.equals(room)) {
+                result.complete(true);
+            }
+        });
+        jobs.addJob(() -> {
+            if (!scan.getAsBoolean()) {
+                result.complete(false);
+            }
+            return !result.isDone();
+        });
+        return result;
+    }
+
     private boolean isShortOfSpace() {
         return context.scheduler().getDisk().isShortOfSpace();
     }
 
     private void schedulePass() {
         isPassQueued = false;
+ skipDeadlinesByRoom.values().removeIf(deadline -> deadline < context.scheduler().getNow());
         alarm.wakeAfter(Math.clamp(
-                quarantineMillis / 10,
+                skipDeadlinesByRoom.isEmpty() ? quarantineMillis / 10 : 0,
                 MIN_CHECK_INTERVAL_MILLIS,
                 isShortOfSpace() ? SHORT_SPACE_INTERVAL_MILLIS : MAX_CHECK_INTERVAL_MILLIS));
     }
@@ -122,7 +156,8 @@ public final class ForgottenRoomDeleter {
             timers.stopTimer(timerKey);
             return false;
         }
-        return timers.measureElapsedMillis(timerKey) >= quarantineMillis || isShortOfSpace();
+        return timers.measureElapsedMillis(timerKey) >= quarantineMillis
+                || skipDeadlinesByRoom.containsKey(room.getId()) || isShortOfSpace();
     }
 
     /** The key includes the length, so any new event restarts the timer, also a join and a leave between two passes. */
@@ -172,6 +207,7 @@ public final class ForgottenRoomDeleter {
                                 .limit(MAX_LIST_LENGTH)
                                 .toList())
                 .writeTo(context.store(), room.getId());
+        skipDeadlinesByRoom.remove(room.getId());
         context.rooms().deleteRoom(room);
         context.scheduler().runAfterSync(() -> {});
     }

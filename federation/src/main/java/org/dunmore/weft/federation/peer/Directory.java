@@ -184,6 +184,10 @@ public final class Directory {
                 && (descriptor == null || descriptor.certificate().generation() <= certificate.generation());
     }
 
+    public boolean isRevoked(ServerKey key) {
+        return revokedKeys.contains(key);
+    }
+
     /** Returns the revocation or the later descriptor that invalidates {@code certificate}, which is not current. */
     byte[] getInvalidatingRecord(ServerCertificate certificate) {
         return requireNonNull(

@@ -4,9 +4,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.serverlog.LogHeader;
 import org.dunmore.weft.core.serverlog.PreviousLogs;
 import org.dunmore.weft.core.serverlog.RecoveryKey;
@@ -59,6 +61,12 @@ public final class LockedLogs {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Returns whether a locked log belongs to a key that passes {@code keyFilter}. */
+    public boolean hasLockedKey(Predicate<ServerKey> keyFilter) {
+        return streamLockedHeaders()
+                .anyMatch(header -> keyFilter.test(header.certificate().key()));
     }
 
     /**

@@ -7,12 +7,18 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Revocation;
 import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.wire.Release;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.account.AuditLog;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.room.OperatorRooms;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -21,20 +27,31 @@ import org.dunmore.weft.server.http.Router;
 /** The routes of docs/reference/admin-api.md, and their authentication. */
 public final class AdminApi {
     public static final String PATH_PREFIX = "/_weft/admin/v1";
-    private static final String SYNAPSE_PREFIX = "/_synapse/admin";
+    public static final String SYNAPSE_PREFIX = "/_synapse/admin";
+
+    /** The reads that disclose messages. */
+    private static final Pattern RECORDED_READS = Pattern.compile("/(export|salvaged|transcript)$");
+
+    /** The requests that change nothing, or only continue a recorded one. */
+    private static final Pattern UNRECORDED_WRITES = Pattern.compile("/users/validate$|/bundle_\\w+/\\{id}");
 
     private final Router router = new Router();
     private final byte[] token;
 
-    private AdminApi(String token) {
+    private final AuditEndpoints audit;
+
+    private AdminApi(String token, AuditEndpoints audit) {
         this.token = token.getBytes(UTF_8);
+        this.audit = audit;
     }
 
     public static Router createRouter(AdminContext context) {
-        AdminApi api = new AdminApi(context.setup().adminToken());
-        api.router.setExceptionMapper(ClientErrors::mapException);
         RoomEndpoints rooms =
                 new RoomEndpoints(context.server().rooms(), context.setup().rootCertificate());
+        AuditLog auditLog = new AuditLog(context.server());
+        auditLog.startSweeps();
+        AdminApi api = new AdminApi(context.setup().adminToken(), new AuditEndpoints(context, rooms, auditLog));
+        api.router.setExceptionMapper(ClientErrors::mapException);
         api.addRoute("GET", "/rooms/{roomId}", rooms::getSummary);
         api.addRoute("GET", "/rooms/{roomId}/export", rooms::exportRoom);
         api.addRoute(
@@ -51,7 +68,7 @@ public final class AdminApi {
         ServerLogEndpoints serverLog = new ServerLogEndpoints(context);
         api.addRoute("POST", "/server_log/reload_recovery_key", _ -> serverLog.reloadRecoveryKey());
         api.addAsyncRoute("POST", "/server_log/unlock", serverLog.awaitRows(serverLog::unlockLog));
-        api.addAsyncRoute("POST", "/server_log/discard", serverLog.awaitRows(_ -> serverLog.discardLogs()));
+        api.addAsyncRoute("POST", "/server_log/discard", serverLog.awaitRows(serverLog::discardLogs));
         api.addRoute("POST", "/data_loss/accept", _ -> serverLog.acceptDataLoss());
         api.addAsyncRoute("POST", "/withheld_rows/accept", serverLog.awaitRows(_ -> serverLog.acceptWithheldRows()));
         AccountEndpoints accounts = new AccountEndpoints(
@@ -79,6 +96,7 @@ public final class AdminApi {
         api.addTokenRoute("GET", SYNAPSE_PREFIX + "/v1/event_reports", serverLog.awaitRows(reports::listEventReports));
         api.addTokenRoute(
                 "DELETE", SYNAPSE_PREFIX + "/v1/event_reports/{reportId}", serverLog.awaitRows(reports::closeReport));
+        api.addOperatorRoutes(context, rooms, serverLog);
 
         DiskPurger purger = new DiskPurger(context);
         purger.startSchedule();
@@ -122,6 +140,41 @@ public final class AdminApi {
         FederationGauges federationGauges = new FederationGauges(context);
         api.router.addRoute("GET", "/metrics", _ -> new Metrics(context).renderResponse(federationGauges));
         return api.router;
+    }
+
+    private void addOperatorRoutes(AdminContext context, RoomEndpoints rooms, ServerLogEndpoints serverLog) {
+        ServerContext server = context.server();
+        OperatorRooms operator = context.clientApi().getOperatorRooms();
+        Accounts accounts = context.clientApi().getAccounts();
+        addAsyncRoute("GET", "/audit_log", serverLog.awaitRows(audit::streamLog));
+        addRoute("GET", "/rooms/{roomId}/transcript", audit::streamTranscript);
+        addAsyncRoute(
+                "POST",
+                "/rooms/{roomId}/retire",
+                serverLog.awaitRowsAsync(new RoomRetirement(context, server, rooms, operator)::retireRoom));
+        addAsyncRoute(
+                "POST",
+                "/containments",
+                serverLog.awaitRowsAsync(request -> new Containment(context, request).containServer()));
+        ServerRetirement retirement = new ServerRetirement(context, server, operator, accounts);
+        addAsyncRoute("POST", "/retirement", serverLog.awaitRowsAsync(retirement::retireServer));
+        addRoute("GET", "/retirement", _ -> retirement.listPendingRooms());
+
+        SynapseEndpoints synapse = new SynapseEndpoints(
+                server, rooms, operator, accounts, context.clientApi().getProfiles());
+        String roomPath = SYNAPSE_PREFIX + "/v1/rooms/{roomId}";
+        addTokenRoute(
+                "GET",
+                SYNAPSE_PREFIX + "/v1/server_version",
+                _ -> CompletableFuture.completedFuture(
+                        Response.fromJson(Map.of("server_version", "Weft " + Release.CURRENT))));
+        addTokenRoute("GET", SYNAPSE_PREFIX + "/v2/users", serverLog.awaitRows(synapse::listUsers));
+        addTokenRoute("GET", SYNAPSE_PREFIX + "/v1/rooms", serverLog.awaitRowsAsync(synapse::listRooms));
+        addTokenRoute("GET", roomPath, serverLog.awaitRows(synapse::getRoom));
+        addTokenRoute("GET", roomPath + "/members", serverLog.awaitRows(synapse::listMembers));
+        addTokenRoute("POST", roomPath + "/make_room_admin", serverLog.awaitRowsAsync(synapse::makeAdministrator));
+        addTokenRoute("DELETE", roomPath, serverLog.awaitRowsAsync(synapse::closeRoom));
+        addTokenRoute("PUT", roomPath + "/block", serverLog.awaitRows(synapse::setBlocked));
     }
 
     private static Response addRevocation(Request request, Node node) {
@@ -172,11 +225,15 @@ public final class AdminApi {
     }
 
     private void addTokenRoute(String method, String fullPath, Router.AsyncHandler handler) {
+        boolean isRecorded = method.equals("GET")
+                ? RECORDED_READS.matcher(fullPath).find()
+                : !UNRECORDED_WRITES.matcher(fullPath).find();
+        Router.AsyncHandler recordedHandler = isRecorded ? audit.recordRequests(handler) : handler;
         router.addAsyncRoute(method, fullPath, request -> {
             if (!MessageDigest.isEqual(request.getAccessToken().getBytes(UTF_8), token)) {
                 throw new MatrixException(401, "M_UNKNOWN_TOKEN", "the token is not the content of admin.token_file");
             }
-            return handler.handleRequest(request);
+            return recordedHandler.handleRequest(request);
         });
     }
 }

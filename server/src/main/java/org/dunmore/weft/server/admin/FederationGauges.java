@@ -1,7 +1,10 @@
 package org.dunmore.weft.server.admin;
 
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.report.ReportedServer;
 import org.dunmore.weft.server.client.status.Reachability;
@@ -45,16 +48,24 @@ final class FederationGauges {
                 overview.servers().stream()
                         .filter(FederationOverview.ServerRow::hasDamage)
                         .count());
-        Set<String> reportedUnreachable = Set.copyOf(overview.listNames(ReportedServer.Contact.UNREACHABLE));
         metrics.addGauge("peers_known", "Other servers of the federation", peers.size());
+        Map<String, Long> outageStartsByServer = new HashMap<>();
+        overview.servers().stream()
+                .filter(row -> row.contact() == ReportedServer.Contact.UNREACHABLE)
+                .forEach(row -> outageStartsByServer.put(
+                        row.name(), Objects.requireNonNullElse(row.lastContactMs(), overview.time())));
+        outageStartsByServer.putAll(sample.unreachableSince());
+        Map<String, Double> secondsByServer = peers.stream()
+                .map(PeerStatus::name)
+                .filter(outageStartsByServer::containsKey)
+                .collect(Collectors.toMap(
+                        name -> name,
+                        name -> Math.max(0, overview.time() - outageStartsByServer.getOrDefault(name, 0L)) / 1000.0));
         metrics.addGauge(
                 "peers_unreachable",
                 "Servers that are out of contact, directly and through others",
-                peers.stream()
-                        .map(PeerStatus::name)
-                        .filter(name ->
-                                sample.unreachableSince().containsKey(name) || reportedUnreachable.contains(name))
-                        .count());
+                secondsByServer.size());
+        metrics.addOutages(secondsByServer);
         metrics.addGauge(
                 "peers_throttled",
                 "Servers that are throttled in all rooms",

@@ -41,6 +41,17 @@ final class MetricList {
         snapshots.metricSnapshot(gauge.build());
     }
 
+    void addOutages(Map<String, Double> secondsByServer) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name("weft_server_unreachable_seconds")
+                .help("The time since each unreachable server was last in contact");
+        secondsByServer.forEach((name, seconds) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                .labels(Labels.of("server", name))
+                .value(seconds)
+                .build()));
+        snapshots.metricSnapshot(gauge.build());
+    }
+
     void addCounter(String name, String help, Number value) {
         snapshots.metricSnapshot(CounterSnapshot.builder()
                 .name("weft_" + name)

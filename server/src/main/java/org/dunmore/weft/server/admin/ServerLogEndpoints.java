@@ -53,11 +53,11 @@ record ServerLogEndpoints(AdminContext context) {
     }
 
     Response unlockLog(Request request) {
+        JsonFields body = JsonFields.parseBody(request).requireOnlyProperties("recovery_key", "keep_passwords");
+        boolean endsCredentials = shouldEndCredentials(body);
         RecoveryKey key;
         try {
-            key = RecoveryKey.parseKey(JsonFields.parseBody(request)
-                    .requireOnlyProperties("recovery_key")
-                    .getString("recovery_key"));
+            key = RecoveryKey.parseKey(body.getString("recovery_key"));
         } catch (MalformedDataException e) {
             throw MatrixException.createInvalidParameterError(String.valueOf(e.getMessage()));
         }
@@ -67,13 +67,27 @@ record ServerLogEndpoints(AdminContext context) {
                     + generations + "; use the one that was printed before the loss");
         }
         generations.removeAll(getLockedLogs().listGenerations());
-        return Response.fromJson(Map.of("generations", generations));
+        return finishRecovery(generations, endsCredentials);
     }
 
-    Response discardLogs() {
+    Response discardLogs(Request request) {
+        boolean endsCredentials = shouldEndCredentials(JsonFields.parseOptionalBody(request));
         List<Integer> generations = requireLockedGenerations();
         getLockedLogs().discardLogs();
-        return Response.fromJson(Map.of("generations", generations));
+        return finishRecovery(generations, endsCredentials);
+    }
+
+    /** Whoever holds a revoked key may have read or replaced every credential of its log, and so of a backup. */
+    private boolean shouldEndCredentials(JsonFields body) {
+        return !body.getBoolean("keep_passwords", false)
+                && getLockedLogs().hasLockedKey(context.node().getDirectory()::isRevoked);
+    }
+
+    private Response finishRecovery(List<Integer> generations, boolean endsCredentials) {
+        if (endsCredentials) {
+            context.clientApi().getDevices().endEarlierCredentials();
+        }
+        return Response.fromJson(Map.of("generations", generations, "ended_credentials", endsCredentials));
     }
 
     Response acceptDataLoss() {

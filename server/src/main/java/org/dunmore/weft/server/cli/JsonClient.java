@@ -1,13 +1,20 @@
 package org.dunmore.weft.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.admin.AdminApi;
 import org.dunmore.weft.server.config.ConfigException;
@@ -19,10 +26,16 @@ import tools.jackson.databind.JsonNode;
 /** Blocking JSON requests to a server on this machine. Failures are {@link ConfigException}s. */
 record JsonClient(String baseUrl, String token) {
     private static final int TIMEOUT_MILLIS = 120_000;
+    private static final int POLL_INTERVAL_MILLIS = 500;
 
     static JsonClient forAdminApi(ServerConfig config) {
         return forAddress(
                 config.admin().listen(), AdminApi.PATH_PREFIX, config.admin().readToken());
+    }
+
+    static JsonClient forSynapseApi(ServerConfig config) {
+        return forAddress(
+                config.admin().listen(), AdminApi.SYNAPSE_PREFIX, config.admin().readToken());
     }
 
     static JsonClient forAddress(InetSocketAddress listen, String pathPrefix, String token) {
@@ -42,7 +55,32 @@ record JsonClient(String baseUrl, String token) {
 
     /** For a request whose duration grows with the stored data. */
     JsonNode postWithoutTimeout(String path) {
-        return sendRequest("POST", path, Map.of(), 0);
+        return postWithoutTimeout(path, Map.of());
+    }
+
+    JsonNode postWithoutTimeout(String path, Map<String, ?> body) {
+        return sendRequest("POST", path, body, 0);
+    }
+
+    /** Returns whether a response for {@code path} has passed {@code condition} within {@code timeoutSeconds}. */
+    boolean pollUntil(String path, Predicate<JsonNode> condition, int timeoutSeconds) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+        while (!condition.test(get(path))) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+        return true;
+    }
+
+    /** Passes each line of a streamed response to {@code consumer}. Throws {@link IOException} if the stream breaks off. */
+    void readLines(String path, Consumer<String> consumer) throws IOException {
+        try (BufferedReader reader = new BufferedReader(new InputStreamReader(openStream(path), UTF_8))) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                consumer.accept(line);
+            }
+        }
     }
 
     JsonNode sendRequest(String method, String path, @Nullable Map<String, ?> body) {

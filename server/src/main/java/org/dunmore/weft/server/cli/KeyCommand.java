@@ -80,21 +80,35 @@ final class KeyCommand {
             @Option(
                             names = "--discard",
                             description = "Deletes those accounts for good instead, if the recovery key is lost too.")
-                    boolean discards)
+                    boolean discards,
+            @Option(
+                            names = "--keep-passwords",
+                            description = "Keeps the passwords and logins although the lost key is revoked.")
+                    boolean keepsPasswords)
             throws IOException {
         JsonClient admin = JsonClient.forAdminApi(config.loadConfig());
         PrintWriter out = spec.commandLine().getOut();
         if (discards) {
-            out.println("Discarded the accounts of key generations "
-                    + admin.post("/server_log/discard", Map.of()).path("generations"));
+            JsonNode response = admin.post("/server_log/discard", Map.of("keep_passwords", keepsPasswords));
+            out.println("Discarded the accounts of key generations " + response.path("generations"));
+            printEndedCredentials(response, out);
             return;
         }
         spec.commandLine().getErr().println("Enter the recovery key from before the loss:");
         String line = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
         // The line may be the one that was printed, with its label.
         String key = Objects.requireNonNullElse(line, "").replaceFirst(".*key:", "");
-        JsonNode response = admin.post("/server_log/unlock", Map.of("recovery_key", key));
+        JsonNode response =
+                admin.post("/server_log/unlock", Map.of("recovery_key", key, "keep_passwords", keepsPasswords));
         out.println("Fetching the accounts of key generation " + response.at("/generations/0")
                 + ". \"weft doctor\" shows whether an earlier one needs this command too");
+        printEndedCredentials(response, out);
+    }
+
+    private static void printEndedCredentials(JsonNode response, PrintWriter out) {
+        if (response.path("ended_credentials").asBoolean(false)) {
+            out.println("That key is revoked, so all its passwords, logins and registration tokens have ended."
+                    + " \"weft user reset-password --all\" prints new passwords");
+        }
     }
 }

@@ -35,6 +35,9 @@ import picocli.CommandLine.ScopeType;
             AcceptDataLossCommand.class,
             BundleCommand.class,
             EraseCommand.class,
+            ContainCommand.class,
+            RetireCommand.class,
+            AuditCommand.class,
             OverviewCommand.class,
             DoctorCommand.class
         })

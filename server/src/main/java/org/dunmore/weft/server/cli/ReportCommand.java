@@ -44,7 +44,6 @@ final class ReportCommand {
         spec.commandLine().getOut().println("Closed report " + id);
     }
 
-    /** Users wrote the texts, so control characters must not reach the terminal. */
     private static void printReport(JsonNode report, PrintWriter output) {
         output.printf(
                 "%n%d, from %s at %s%n",
@@ -54,7 +53,7 @@ final class ReportCommand {
         for (Map.Entry<String, String> entry : LABELS_BY_PROPERTY) {
             String text = report.path(entry.getKey()).stringValue("");
             if (text != null && !text.isEmpty()) {
-                output.printf("  %s: %s%n", entry.getValue(), text.replaceAll("\\p{Cc}", " "));
+                output.printf("  %s: %s%n", entry.getValue(), RoomCommand.removeControlCharacters(text));
             }
         }
     }

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.TextFiles;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -191,9 +193,30 @@ final class UserCommand {
     }
 
     @Command(name = "reset-password", description = "Sets a new password and logs out the user's devices.")
-    void resetPassword(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username)
+    void resetPassword(
+            @Mixin ConfigOption config,
+            @Parameters(paramLabel = "USERNAME", arity = "0..1") @Nullable String username,
+            @Option(names = "--all", description = "Does so for every active user.") boolean resetsAll)
             throws IOException {
-        setPassword(config, "/users/reset_password", username);
+        if (resetsAll == (username != null)) {
+            throw new ConfigException("give either USERNAME or --all");
+        }
+        for (String user : username != null ? List.of(username) : listActiveUserIds(config)) {
+            setPassword(config, "/users/reset_password", user);
+        }
+    }
+
+    private static List<String> listActiveUserIds(ConfigOption config) {
+        JsonNode response = JsonClient.forAdminApi(config.loadConfig()).get("/users");
+        requireCompleteList(response);
+        Set<JsonNode> inactiveIds = Stream.of("suspended_user_ids", "deactivated_user_ids")
+                .flatMap(name -> response.path(name).valueStream())
+                .collect(Collectors.toSet());
+        return response.path("user_ids")
+                .valueStream()
+                .filter(userId -> !inactiveIds.contains(userId))
+                .map(JsonNode::asString)
+                .toList();
     }
 
     @Command(
@@ -240,6 +263,10 @@ final class UserCommand {
         for (JsonNode userId : response.path("user_ids")) {
             spec.commandLine().getOut().println(userId.asString() + labelsByUser.getOrDefault(userId, ""));
         }
+        requireCompleteList(response);
+    }
+
+    private static void requireCompleteList(JsonNode response) {
         if (!response.path("complete").asBoolean(true)) {
             throw new ConfigException(
                     "the list may lack accounts after a data loss; \"weft doctor\" says what the server waits for");

@@ -31,6 +31,7 @@ import org.dunmore.weft.server.client.room.CreateRoomEndpoint;
 import org.dunmore.weft.server.client.room.LostChangeNotifier;
 import org.dunmore.weft.server.client.room.MembershipEndpoints;
 import org.dunmore.weft.server.client.room.Memberships;
+import org.dunmore.weft.server.client.room.OperatorRooms;
 import org.dunmore.weft.server.client.room.PasswordReminder;
 import org.dunmore.weft.server.client.room.Profiles;
 import org.dunmore.weft.server.client.room.RoomAccess;
@@ -74,13 +75,15 @@ public final class ClientApi {
     private final ServiceApi serviceApi;
     private final RoomUpgrades upgrades;
     private final RoomUsage roomUsage;
+    private final OperatorRooms operatorRooms;
+    private final Devices devices;
     private final ReportEndpoints reports;
     private final RegistrationTokens registrationTokens;
 
     public ClientApi(ServerContext context) {
         router.setExceptionMapper(ClientErrors::mapException);
         router.addAlias(SessionRouter.PREFIX, "r0");
-        Devices devices = new Devices(context);
+        devices = new Devices(context);
         accounts = new Accounts(context, devices);
         ServiceSessions serviceSessions = new ServiceSessions(context, accounts, devices);
         routes = new SessionRouter(context, router, devices, accounts, serviceSessions);
@@ -111,6 +114,7 @@ public final class ClientApi {
         Transactions transactions = new Transactions(context);
         profiles.addRoutes(routes);
         roomUsage = new RoomUsage(context, accounts, memberships);
+        operatorRooms = new OperatorRooms(context, rooms, accounts, memberships, aliases, directory);
         aliases.addRoutes(routes);
         directory.addRoutes(routes);
         SpaceRooms spaceRooms = new SpaceRooms(context, queries, directory, this::getView);
@@ -240,6 +244,14 @@ public final class ClientApi {
 
     public RoomUsage getRoomUsage() {
         return roomUsage;
+    }
+
+    public OperatorRooms getOperatorRooms() {
+        return operatorRooms;
+    }
+
+    public Devices getDevices() {
+        return devices;
     }
 
     public RoomUpgrades getUpgrades() {

@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,6 +125,38 @@ abstract class FederationFixture {
         federation.editConfig("north", "\"server.crt\"", "\"second.crt\"");
         Files.delete(directory.resolve("north/server.key"));
         federation.startServer("north");
+    }
+
+    /** Revokes the first key of {@code serverName}, and gives that revocation to the running server {@code announcerName}. */
+    void revokeKey(String serverName, String announcerName) {
+        Path file = directory.resolve(serverName + ".revocation");
+        LocalFederation.runCommand(
+                "federation",
+                "revoke",
+                "--dir",
+                federation.getRootDirectory(),
+                serverName,
+                "--generation=1",
+                "--output",
+                file);
+        runOn(announcerName, "key", "announce-revocation", file);
+    }
+
+    JsonClient logInUser(String serverName, String username, String password) {
+        JsonNode session = federation
+                .createClient(serverName, "")
+                .post("/login", Map.of("type", "m.login.password", "user", username, "password", password));
+        return federation.createClient(serverName, session.path("access_token").asString());
+    }
+
+    /** Returns the event ID. */
+    static String sendText(JsonClient user, String targetRoomId, String text) {
+        return user.sendRequest(
+                        "PUT",
+                        "/rooms/" + targetRoomId + "/send/m.room.message/" + System.nanoTime(),
+                        Map.of("msgtype", "m.text", "body", text))
+                .path("event_id")
+                .asString();
     }
 
     String getToken() {

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.ServerConfig;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -68,6 +69,7 @@ final class PopulatedServer {
         addLocalRooms();
         addInvites();
         addKnockAndReport();
+        addOperatorRows();
         addLeftRoom();
         addSharedHistory();
         addReads(alice, "/joined_rooms", "/devices", "/publicRooms", "/pushrules/");
@@ -248,6 +250,18 @@ final class PopulatedServer {
                 .path("membership")
                 .asString()
                 .equals("leave"));
+    }
+
+    private void addOperatorRows() {
+        String blockedId = TrainingRun.createRoom(bob, "Blocked");
+        JsonClient.forSynapseApi(ServerConfig.load(federation.getConfigFile("north")))
+                .sendRequest("PUT", "/v1/rooms/" + blockedId + "/block", Map.of("block", true));
+        queries.put("blocked join", () -> carol.post("/join/" + blockedId + "?via=south", Map.of()));
+        queries.put("audit log", () -> {
+            ArrayNode lines = Json.MAPPER.createArrayNode();
+            federation.createAdminClient("north").readLines("/audit_log", lines::add);
+            return lines.removeIf(line -> !line.asString().matches(".*(register|block).*"));
+        });
     }
 
     private void addKnockAndReport() {

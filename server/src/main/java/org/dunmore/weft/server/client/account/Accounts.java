@@ -50,6 +50,7 @@ public final class Accounts {
     private final Devices devices;
     private final ReplicatedTable accounts;
     private final PasswordHasher hasher;
+    private final CredentialCutoff cutoff;
     private final Map<String, AccountState> statesByUser = new TreeMap<>();
     private final Map<String, LegacyReactivation> reactivationsByUser = new HashMap<>();
     private final Set<String> lockedUserIds = new TreeSet<>();
@@ -64,6 +65,7 @@ public final class Accounts {
         this.devices = devices;
         accounts = new ReplicatedTable(context, Table.ACCOUNTS);
         hasher = new PasswordHasher(context.eventLoop());
+        cutoff = new CredentialCutoff(context);
         unverifiedAccounts = new UnverifiedAccounts(context);
         provisionalAccounts =
                 new ProvisionalAccounts(context, userId -> getAccount(userId).has(AccountMerge.UNCONFIRMED));
@@ -405,6 +407,7 @@ public final class Accounts {
 
     CompletableFuture<ObjectNode> hashPassword(String clientId, String password) {
         return hasher.hashPassword(clientId, password).thenApply(passwordHash -> {
+            cutoff.addStamp(passwordHash);
             Long wipeMillis = unverifiedAccounts.findWipeMillis();
             return wipeMillis == null ? passwordHash : passwordHash.put(WIPE_TIME, wipeMillis);
         });
@@ -520,7 +523,8 @@ public final class Accounts {
 
     private @Nullable JsonNode findPasswordHash(String userId) {
         ObjectNode account = accounts.findLocal(userId);
-        return account == null ? null : account.get(AccountMerge.PASSWORD_HASH);
+        JsonNode passwordHash = account == null ? null : account.get(AccountMerge.PASSWORD_HASH);
+        return passwordHash != null && cutoff.isValid(passwordHash) ? passwordHash : null;
     }
 
     private void storeAccount(ObjectNode account, @Nullable ObjectNode passwordHash) {

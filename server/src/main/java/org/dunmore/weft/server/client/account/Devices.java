@@ -57,6 +57,7 @@ public final class Devices {
     private final ReplicatedTable tokens;
     private final ReplicatedTable accounts;
     private final NewLogins newLogins;
+    private final CredentialCutoff cutoff;
     private final RoomGateway gateway;
     private final ServerLogGate serverLog;
     private final SecureRandom random = new SecureRandom();
@@ -74,6 +75,8 @@ public final class Devices {
         tokens = new ReplicatedTable(context, Table.ACCESS_TOKENS);
         accounts = new ReplicatedTable(context, Table.ACCOUNTS);
         newLogins = new NewLogins(context);
+        cutoff = new CredentialCutoff(context);
+        cutoff.addReturnListener(sessionsByTokenHash::clear);
         devices.setResolver((preferred, _, _) -> preferred);
         for (ReplicatedTable table : List.of(devices, tokens, accounts)) {
             table.addReturnListener(_ -> sessionsByTokenHash.clear());
@@ -87,6 +90,12 @@ public final class Devices {
 
     static void replaceLoginEpoch(ObjectNode account) {
         account.put(LOGIN_EPOCH, Secrets.createToken(LOGIN_EPOCH_BYTES));
+    }
+
+    /** See {@link CredentialCutoff}. */
+    public void endEarlierCredentials() {
+        cutoff.storeCutoff();
+        sessionsByTokenHash.clear();
     }
 
     void setUnconfirmed(String userId, boolean isUnconfirmed) {
@@ -183,8 +192,9 @@ public final class Devices {
         return ClientErrors.createCatchingUpError("logins", "retry later, or log in again");
     }
 
-    private static boolean isValid(ObjectNode device, @Nullable ObjectNode account) {
+    private boolean isValid(ObjectNode device, @Nullable ObjectNode account) {
         return account != null
+                && cutoff.isValid(device)
                 && AccountState.readFrom(account) == AccountState.ACTIVE
                 && !account.has(AccountMerge.LOCKED)
                 && getLoginEpoch(account).equals(getLoginEpoch(device))
@@ -226,7 +236,7 @@ public final class Devices {
         }
         String accessToken = Secrets.createToken(TOKEN_BYTES);
         String tokenHash = Secrets.hashToken(accessToken);
-        device.put(LOGIN_EPOCH, getLoginEpoch(account));
+        cutoff.addStamp(device).put(LOGIN_EPOCH, getLoginEpoch(account));
         if (!account.has(LOGIN_EPOCH)) {
             device.put(PASSWORD_DIGEST, getPasswordDigest(account));
         }

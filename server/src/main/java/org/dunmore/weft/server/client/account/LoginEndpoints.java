@@ -37,6 +37,7 @@ public final class LoginEndpoints {
     private final Accounts accounts;
     private final Devices devices;
     private final ServiceSessions services;
+    private final AuditLog auditLog;
     private final RateLimiter addressLimiter;
     private final RateLimiter addressFailureLimiter;
     private final RateLimiter userFailureLimiter;
@@ -49,6 +50,7 @@ public final class LoginEndpoints {
         this.context = context;
         this.accounts = accounts;
         this.devices = devices;
+        auditLog = new AuditLog(context);
         addressLimiter =
                 new RateLimiter(context, "logins from this address", ADDRESS_BURST_COUNT, ADDRESS_INTERVAL_MILLIS);
         addressFailureLimiter = new RateLimiter(
@@ -87,10 +89,11 @@ public final class LoginEndpoints {
                                         ? Map.of("org.dunmore.weft.temporary_password", BooleanNode.TRUE)
                                         : Map.of())));
         routes.addAsyncWriteRoute("POST", "/account/password", this::changePassword);
-        routes.addLoginRoute("POST", "/logout", (_, session) -> logOut(session));
+        routes.addLoginRoute("POST", "/logout", this::logOut);
         addLogoutTokenRoutes(routes);
-        routes.addRoute("POST", "/logout/all", (_, session) -> {
+        routes.addRoute("POST", "/logout/all", (request, session) -> {
             devices.deleteAllDevices(session.requireDevice().userId());
+            recordAction(request, "logout_all", session.userId(), session.deviceId());
             return Response.EMPTY_OBJECT;
         });
         addDeviceRoutes(routes);
@@ -109,13 +112,22 @@ public final class LoginEndpoints {
         routes.getRouter().addRoute("POST", path, request -> {
             String token = JsonFields.parseBody(request).getString("logout_token");
             return logOut(
+                    request,
                     devices.getLoginSession(JsonFields.requireMaxBytes("logout_token", token, Identifiers.MAX_BYTES)));
         });
     }
 
-    private Response logOut(Session session) {
+    private Response logOut(Request request, Session session) {
         devices.deleteDevice(session.userId(), session.requireDevice().deviceId());
+        recordAction(request, "logout", session.userId(), session.deviceId());
         return Response.EMPTY_OBJECT;
+    }
+
+    private void recordAction(Request request, String action, String userId, String deviceId) {
+        auditLog.recordUserAction(
+                request,
+                action,
+                JsonFields.createObject().put("user_id", userId).put("device_id", deviceId));
     }
 
     private void addDeviceRoutes(SessionRouter routes) {
@@ -133,18 +145,22 @@ public final class LoginEndpoints {
                 "DELETE",
                 "/devices/{deviceId}",
                 (request, session) -> deleteDevices(
-                        JsonFields.parseOptionalBody(request), session, List.of(request.getPathParameter("deviceId"))));
+                        request,
+                        JsonFields.parseOptionalBody(request),
+                        session,
+                        List.of(request.getPathParameter("deviceId"))));
         routes.addAsyncWriteRoute("POST", "/delete_devices", (request, session) -> {
             JsonFields body = JsonFields.parseBody(request);
-            return deleteDevices(body, session, body.requireProperty("devices").getStrings("devices"));
+            return deleteDevices(
+                    request, body, session, body.requireProperty("devices").getStrings("devices"));
         });
     }
 
     private CompletableFuture<Response> logIn(Request request) {
         JsonFields body = JsonFields.parseBody(request);
         if (body.getString("type").equals(ServiceSessions.LOGIN_TYPE)) {
-            return CompletableFuture.completedFuture(
-                    Response.fromJson(services.logIn(request, parseUserId(body), Devices.DeviceOptions.parse(body))));
+            return CompletableFuture.completedFuture(auditLog.recordLogin(
+                    request, "login", services.logIn(request, parseUserId(body), Devices.DeviceOptions.parse(body))));
         }
         String addressId = getAddressId(request);
         addressLimiter.acquirePermit(addressId);
@@ -165,7 +181,7 @@ public final class LoginEndpoints {
                         throw MatrixException.createForbiddenError(WRONG_PASSWORD);
                     }
                     // On a full disk, logins and logouts use the reserve, so that users can still read.
-                    return Response.fromJson(devices.logIn(userId, device));
+                    return auditLog.recordLogin(request, "login", devices.logIn(userId, device));
                 });
     }
 
@@ -222,9 +238,10 @@ public final class LoginEndpoints {
                 body,
                 session,
                 () -> accounts.changePassword(
-                        session.userId(),
-                        newPassword,
-                        deviceId -> !logsOutDevices || deviceId.equals(session.deviceId())));
+                                session.userId(),
+                                newPassword,
+                                deviceId -> !logsOutDevices || deviceId.equals(session.deviceId()))
+                        .thenRun(() -> recordAction(request, "change_password", session.userId(), session.deviceId())));
     }
 
     private Response renameDevice(Request request, Session session) {
@@ -233,9 +250,15 @@ public final class LoginEndpoints {
         return Response.EMPTY_OBJECT;
     }
 
-    private CompletableFuture<Response> deleteDevices(JsonFields body, Session session, List<String> deviceIds) {
+    private CompletableFuture<Response> deleteDevices(
+            Request request, JsonFields body, Session session, List<String> deviceIds) {
         return runAfterPasswordCheck(body, session, () -> {
-            deviceIds.forEach(deviceId -> devices.deleteDevice(session.userId(), deviceId));
+            for (String deviceId : deviceIds) {
+                if (devices.hasDevice(session.userId(), deviceId)) {
+                    recordAction(request, "delete_device", session.userId(), deviceId);
+                }
+                devices.deleteDevice(session.userId(), deviceId);
+            }
             return CompletableFuture.completedFuture(null);
         });
     }

@@ -25,6 +25,7 @@ public final class RegistrationEndpoints {
     private final Devices devices;
     private final RegistrationTokens tokens;
     private final ServiceSessions services;
+    private final AuditLog auditLog;
     private final RateLimiter addressLimiter;
 
     public RegistrationEndpoints(
@@ -38,6 +39,7 @@ public final class RegistrationEndpoints {
         this.accounts = accounts;
         this.devices = devices;
         this.tokens = tokens;
+        auditLog = new AuditLog(context);
         addressLimiter =
                 new RateLimiter(context, "registration requests from this address", BURST_COUNT, INTERVAL_MILLIS);
     }
@@ -59,7 +61,8 @@ public final class RegistrationEndpoints {
     private CompletableFuture<Response> registerUser(Request request) {
         JsonFields body = JsonFields.parseBody(request);
         if (ServiceSessions.LOGIN_TYPE.equals(body.findString("type"))) {
-            return CompletableFuture.completedFuture(Response.fromJson(services.registerUser(request, body)));
+            return CompletableFuture.completedFuture(
+                    auditLog.recordLogin(request, "register", services.registerUser(request, body)));
         }
         admitRequest(request);
         String kind = request.findQueryParameter("kind");
@@ -84,13 +87,14 @@ public final class RegistrationEndpoints {
         Devices.DeviceOptions device =
                 body.getBoolean("inhibit_login", false) ? null : Devices.DeviceOptions.parse(body);
         return password == null
-                ? CompletableFuture.completedFuture(finishRegistration(userId, null, token, device))
+                ? CompletableFuture.completedFuture(finishRegistration(request, userId, null, token, device))
                 : accounts.hashPassword(getAddressId(request), password)
-                        .thenApply(hash -> finishRegistration(userId, hash, token, device));
+                        .thenApply(hash -> finishRegistration(request, userId, hash, token, device));
     }
 
     /** Repeats the checks, because other requests ran while the password was hashed. */
     private Response finishRegistration(
+            Request request,
             String userId,
             @Nullable ObjectNode passwordHash,
             @Nullable String token,
@@ -103,7 +107,9 @@ public final class RegistrationEndpoints {
         if (token != null) {
             tokens.consumeToken(token);
         }
-        return Response.fromJson(
+        return auditLog.recordLogin(
+                request,
+                "register",
                 device == null ? JsonFields.createObject().put("user_id", userId) : devices.logIn(userId, device));
     }
 

@@ -33,12 +33,15 @@ public final class RegistrationTokens {
     /** Not replicated, because each sweep rewrites it. */
     private final JsonTable ages;
 
+    private final CredentialCutoff cutoff;
+
     private long lastSweepMillis;
 
     public RegistrationTokens(ServerContext context) {
         this.context = context;
         tokens = new ReplicatedTable(context, Table.REGISTRATION_TOKENS);
         ages = new JsonTable(context.store(), Table.REGISTRATION_TOKEN_AGES);
+        cutoff = new CredentialCutoff(context);
         tokens.setResolver((preferred, other, _) -> other.get("remaining_uses").intValue()
                         < preferred.get("remaining_uses").intValue()
                 ? other
@@ -62,7 +65,7 @@ public final class RegistrationTokens {
         ClientErrors.requireStorage(context);
         String token = Secrets.createToken(TOKEN_BYTES);
         tokens.put(
-                JsonFields.createObject()
+                cutoff.addStamp(JsonFields.createObject())
                         .put("remaining_uses", useCount)
                         .put("created_ts", context.time().getWallMillis())
                         .put("lifetime_ms", lifetimeMillis),
@@ -85,7 +88,7 @@ public final class RegistrationTokens {
             deleteToken(token);
             return false;
         }
-        return entry != null && getWallAgeMillis(entry) >= -MAX_CLOCK_STEP_MILLIS;
+        return entry != null && cutoff.isValid(entry) && getWallAgeMillis(entry) >= -MAX_CLOCK_STEP_MILLIS;
     }
 
     private void sweepTokens() {

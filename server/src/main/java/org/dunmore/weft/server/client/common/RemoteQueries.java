@@ -68,6 +68,10 @@ public final class RemoteQueries {
             return CompletableFuture.completedFuture(
                     resultParser.apply(new JsonFields(runQuery(serverName, arguments))));
         }
+        if (context.gateway().isServerRevoked(serverName)) {
+            return CompletableFuture.failedFuture(new RemoteFailureException(
+                    RemoteFailureException.Reason.UNREACHABLE, "the key of " + serverName + " is revoked"));
+        }
         return askPeer(requesterId, serverName, type, JsonFields.serializeValue(arguments), MIN_REPEAT_MILLIS)
                 .thenApply(result -> {
                     if (result != null && result.has("errcode")) {

@@ -330,11 +330,22 @@ public final class Aliases {
 
     private Response deleteEntry(Session session, String alias) {
         RoomId roomId = getDeletableRoomId(session, alias);
+        deleteRows(roomId, alias);
+        return Response.EMPTY_OBJECT;
+    }
+
+    /** Deletes and returns this server's aliases of {@code roomId}. */
+    List<String> deleteAliases(RoomId roomId) {
+        List<String> deletedAliases = listAliases(roomId);
+        deletedAliases.forEach(alias -> deleteRows(roomId, alias));
+        return deletedAliases;
+    }
+
+    private void deleteRows(RoomId roomId, String alias) {
         changeAlias(roomId, alias, () -> {
             aliases.delete(alias);
             aliasesByRoom.delete(roomId.toString(), alias);
         });
-        return Response.EMPTY_OBJECT;
     }
 
     /** The creator of an alias loses the right to delete it by a kick or a ban, and needs a moderator's level once the room lists it. */

@@ -39,6 +39,7 @@ public final class Memberships {
     final EncryptionPolicy encryptionPolicy;
     final ForgottenRooms forgottenRooms;
     final RoomLimit roomLimit;
+    final BlockedRooms blockedRooms;
 
     private final ServerContext context;
     private final RoomAccess rooms;
@@ -62,6 +63,7 @@ public final class Memberships {
         pendingJoins = new PendingJoins(context);
         inviteeServers = new InviteeServers(context);
         forgottenRooms = new ForgottenRooms(context);
+        blockedRooms = new BlockedRooms(context);
         roomLimit = new RoomLimit(context.rooms(), Runtime.getRuntime().maxMemory());
         new LegacyDeclines(context, rooms).addHandler(queries);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
@@ -121,13 +123,14 @@ public final class Memberships {
 
     /** Completes with the room when this server holds its history and may author the user's join. */
     public CompletableFuture<Room> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
-        if (context.rooms().findRoom(roomId) == null
-                && !context.gateway().getRecovery().isRecovering(roomId)) {
-            try {
+        try {
+            blockedRooms.requireUnblocked(roomId);
+            if (context.rooms().findRoom(roomId) == null
+                    && !context.gateway().getRecovery().isRecovering(roomId)) {
                 roomLimit.admitRoom(userId);
-            } catch (MatrixException e) {
-                return CompletableFuture.failedFuture(e);
             }
+        } catch (MatrixException e) {
+            return CompletableFuture.failedFuture(e);
         }
         CompletableFuture<Room> history = context.gateway()
                 .prepareJoin(roomId, userId, candidateServers)
@@ -228,6 +231,9 @@ public final class Memberships {
     }
 
     public StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
+        if (isPresent(Membership.parse(content.path("membership").stringValue("")))) {
+            blockedRooms.requireUnblocked(room.getId());
+        }
         validateInvite(
                 target,
                 content,
@@ -336,6 +342,9 @@ public final class Memberships {
         if (!isLocal && !federated) {
             throw MatrixException.createForbiddenError(
                     "m.federate is false in this room, and user " + userId + " belongs to another server");
+        }
+        if (!isLocal && context.gateway().isServerRevoked(Identifiers.getServerName(userId))) {
+            throw MatrixException.createForbiddenError("user " + userId + " belongs to a server whose key is revoked");
         }
         if (isLocal && !accounts.canBeInvited(userId)) {
             accounts.requireKnownUser(userId);

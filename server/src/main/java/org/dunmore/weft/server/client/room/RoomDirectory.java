@@ -104,6 +104,10 @@ public final class RoomDirectory {
         return isPublished;
     }
 
+    boolean isPublished(RoomId roomId) {
+        return publishedRooms.isPublished(roomId);
+    }
+
     void setPublished(RoomId roomId, boolean isPublished) {
         publishedRooms.setPublished(roomId, isPublished);
     }

@@ -40,7 +40,7 @@ public record RoomUsage(ServerContext context, Accounts accounts, Memberships me
                         || (findDeparture(member) != null && !memberships.isForgotten(userId, room)));
     }
 
-    private boolean hasHeldPredecessor(Room room) {
+    public boolean hasHeldPredecessor(Room room) {
         String predecessorId = RoomAccess.getStateContent(room, EventTypes.CREATE, "")
                 .at("/predecessor/room_id")
                 .stringValue("");

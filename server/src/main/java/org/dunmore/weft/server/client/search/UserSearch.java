@@ -71,6 +71,7 @@ public final class UserSearch {
         private final Map<String, Result> resultsByUserId = new HashMap<>();
         private final TreeSet<Result> results =
                 new TreeSet<>(Comparator.comparingInt(Result::rank).thenComparing(Result::userId));
+        private final Map<String, Boolean> revocationsByServer = new HashMap<>();
         private boolean limited;
 
         Scan(JsonFields body, String searcherId, Executor executor) {
@@ -146,7 +147,9 @@ public final class UserSearch {
 
         private void examineUser(String userId, String name, String avatarUrl) {
             boolean hasName = !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
-            if (!terms.matchesText(hasName ? userId + " " + name : userId)) {
+            if (!terms.matchesText(hasName ? userId + " " + name : userId)
+                    || revocationsByServer.computeIfAbsent(
+                            Identifiers.getServerName(userId), context.gateway()::isServerRevoked)) {
                 return;
             }
             int rank = Stream.of(hasName ? name : userId, userId, userId.substring(0, userId.indexOf(':')))

@@ -102,6 +102,13 @@ public final class Reachability {
         return new Sample(reachable, unreachableSince);
     }
 
+    /** Returns {@link RoomStatus#unreachableSince} without the revoked servers, which no heal brings back. */
+    static Map<String, Long> listOutages(ServerContext context, RoomStatus status) {
+        Map<String, Long> outages = new HashMap<>(status.unreachableSince());
+        outages.keySet().removeIf(context.gateway()::isServerRevoked);
+        return outages;
+    }
+
     /** Returns the stored start of the outage of {@code serverName}, or {@code observedMillis} if none is stored. */
     long getOutageStart(String serverName, long observedMillis) {
         return outageStartsByServer.getOrDefault(serverName, observedMillis);

@@ -48,9 +48,8 @@ final class RoomBadges {
             if (room == null || room.getCurrentState().getMembership(userId) != Membership.JOIN) {
                 continue;
             }
-            int unreachableCount = context.gateway()
-                    .getRoomStatus(room.getId())
-                    .unreachableSince()
+            int unreachableCount = Reachability.listOutages(
+                            context, context.gateway().getRoomStatus(room.getId()))
                     .size();
             long lateCount = countLateMessages(room, userId);
             if (unreachableCount > 0 || lateCount > 0) {

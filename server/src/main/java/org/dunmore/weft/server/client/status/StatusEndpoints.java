@@ -103,7 +103,7 @@ public final class StatusEndpoints {
                 .put("recovering", context.gateway().getRecovery().isRecovering(room.getId()))
                 .put("pending_event_count", status.pendingEventCount());
         ArrayNode unreachable = response.putArray("unreachable");
-        new TreeMap<>(status.unreachableSince())
+        new TreeMap<>(Reachability.listOutages(context, status))
                 .forEach((name, sinceMillis) -> unreachable
                         .addObject()
                         .put("server", name)

@@ -1,0 +1,157 @@
+package org.dunmore.weft.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.time.Instant;
+import java.util.Map;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A thief uses the server north and its user alice. The operator of south follows docs/guide/stolen.md. */
+@Tag("slow")
+class StolenServerTest extends FederationFixture {
+    private JsonClient bob;
+    private String recoveryKey;
+
+    @BeforeEach
+    void startSouth() throws Exception {
+        recoveryKey = replaceRecoveryKey();
+        bob = addSouth();
+        String address = HostAndPort.format(ServerConfig.load(federation.getConfigFile("south"))
+                .federation()
+                .listen());
+        federation.editConfig("north", "seeds = []", "seeds = [\"" + address + "\"]");
+    }
+
+    @Test
+    void containHidesWhatHasArrivedAndWhatASplitDelays() throws Exception {
+        federation.addServer("east");
+        JsonClient carol = federation.registerUser("east", "carol");
+        String generalId = TrainingRun.createRoom(bob, "General");
+        TrainingRun.joinRoom(carol, generalId, "south");
+        TrainingRun.joinRoom(alice, generalId, "south");
+        alice.post("/rooms/" + roomId + "/kick", Map.of("user_id", "@bob:south"));
+        sendText(alice, generalId, "early report");
+        waitUntil(() -> exportRoom("south", generalId).contains("early report"));
+        federation.stopServer("south");
+        sendText(alice, generalId, "delayed report");
+        Instant theftTime = getNextMillisecond();
+        sendText(alice, generalId, "FAKE delayed order");
+        waitUntil(() -> exportRoom("east", generalId).contains("FAKE delayed order"));
+        federation.stopServer("east");
+        federation.stopServer("north");
+        federation.startServer("south");
+        assertThatThrownBy(() -> runOn("south", "contain", "north", "--since", theftTime))
+                .hasMessageContaining("announce-revocation");
+        revokeKey("north", "south");
+
+        assertThat(runOn("south", "contain", "north", "--since", theftTime)).contains("Seal set");
+        federation.startServer("east");
+
+        waitUntil(() -> !exportRoom("east", generalId).contains("FAKE"));
+        assertThatThrownBy(() -> runOn("south", "contain", "north", "--since", theftTime, "--lift"))
+                .hasMessageContaining("no new key");
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        replaceKeyAndStart();
+        waitUntil(() -> runOn("south", "contain", "north", "--since", theftTime, "--lift", "--dry-run")
+                .contains("Hidden events: 1"));
+        assertThat(runOn("south", "contain", "north", "--since", theftTime, "--lift"))
+                .contains("Seal lifted");
+        waitUntil(() -> exportRoom("east", generalId).contains("delayed report"));
+        assertThat(exportRoom("east", generalId))
+                .contains("early report", "@alice:north [removed]")
+                .doesNotContain("FAKE");
+    }
+
+    @Test
+    void containNamesWhatNoLocalUserMayDo() throws Exception {
+        Instant theftTime = getNextMillisecond();
+        sendText(alice, roomId, "FAKE order");
+        awaitEqualRooms();
+        revokeKey("north", "south");
+        federation.addServer("east");
+
+        assertThatThrownBy(() -> runOn("south", "contain", "north", "--since", theftTime))
+                .hasMessageContaining("these events stay: 1");
+    }
+
+    @Test
+    void usersOfARevokedServerCannotBeFoundOrInvited() {
+        revokeKey("north", "south");
+
+        assertThat(bob.post("/user_directory/search", Map.of("search_term", "alice"))
+                        .path("results"))
+                .isEmpty();
+        assertThatThrownBy(() -> bob.post(
+                        "/rooms/" + TrainingRun.createRoom(bob, "New") + "/invite", Map.of("user_id", "@alice:north")))
+                .hasMessageContaining("key is revoked");
+        assertThatThrownBy(() -> bob.get("/directory/room/%23ward:north")).hasMessageContaining("is revoked");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuiltServerEndsEveryCredentialOfTheStolenKey(boolean restoresBackup) throws Exception {
+        JsonClient admin = federation.createAdminClient("north");
+        admin.post("/users", Map.of("username", "amina", "password", "old password"));
+        runOn("north", "backup", directory.resolve("backup"));
+        admin.post("/users", Map.of("username", "thief", "password", "thief password"));
+        JsonClient thief = logInUser("north", "thief", "thief password");
+        String token =
+                admin.post("/registration_tokens", Map.of()).path("token").asString();
+        waitUntil(() -> admin.get("/status")
+                        .at("/server_log/replicas/0/current")
+                        .asBoolean(false)
+                && admin.get("/status").at("/server_log/uncopied_records").isEmpty());
+        federation.stopServer("north");
+        revokeKey("north", "south");
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        if (restoresBackup) {
+            runOn("north", "restore", directory.resolve("backup"));
+        }
+        startWithNewKey();
+
+        runRecover(recoveryKey);
+        waitUntil(() -> runOn("north", "user", "list").contains("@thief:north"));
+        waitUntil(() -> admin.get("/status").at("/server_log/complete").asBoolean());
+
+        assertThatThrownBy(() -> thief.get("/account/whoami")).hasMessageContaining("not valid");
+        assertThatThrownBy(() -> alice.get("/account/whoami")).hasMessageContaining("not valid");
+        assertThatThrownBy(() -> logInUser("north", "thief", "thief password")).hasMessageContaining("is wrong");
+        assertThatThrownBy(() -> logInUser("north", "amina", "old password")).hasMessageContaining("is wrong");
+        assertThat(new JsonClient(alice.baseUrl().replace("v3", "v1"), "")
+                        .get("/register/m.login.registration_token/validity?token=" + token)
+                        .path("valid")
+                        .asBoolean())
+                .isFalse();
+        runOn("north", "user", "deactivate", "thief");
+        String[] passwords = runOn("north", "user", "reset-password", "--all").split("\\s");
+        assertThat(passwords).hasSize(4).startsWith("@alice:north");
+        JsonClient returnedAlice = logInUser("north", "alice", passwords[1]);
+        waitUntil(() -> admin.get("/status")
+                        .at("/server_log/replicas/0/current")
+                        .asBoolean(false)
+                && admin.get("/status").at("/server_log/uncopied_records").isEmpty());
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        federation.startServer("north");
+        waitUntil(() -> returnedAlice.get("/joined_rooms").toString().contains(roomId));
+    }
+
+    private String exportRoom(String serverName, String id) {
+        return runOn(serverName, "room", "export", id);
+    }
+
+    /** Returns a time that follows all earlier events, and precedes all later ones. */
+    private static Instant getNextMillisecond() throws InterruptedException {
+        Thread.sleep(20);
+        return Instant.now();
+    }
+}
