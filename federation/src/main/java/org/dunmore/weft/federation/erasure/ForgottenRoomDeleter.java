@@ -132,7 +132,9 @@ public final class ForgottenRoomDeleter {
 
     private void schedulePass() {
         isPassQueued = false;
- skipDeadlinesByRoom.values().removeIf(deadline -> deadline < context.scheduler().getNow());
+        skipDeadlinesByRoom
+                .values()
+                .removeIf(deadline -> deadline < context.scheduler().getNow());
         alarm.wakeAfter(Math.clamp(
                 skipDeadlinesByRoom.isEmpty() ? quarantineMillis / 10 : 0,
                 MIN_CHECK_INTERVAL_MILLIS,
@@ -157,7 +159,8 @@ public final class ForgottenRoomDeleter {
             return false;
         }
         return timers.measureElapsedMillis(timerKey) >= quarantineMillis
-                || skipDeadlinesByRoom.containsKey(room.getId()) || isShortOfSpace();
+                || skipDeadlinesByRoom.containsKey(room.getId())
+                || isShortOfSpace();
     }
 
     /** The key includes the length, so any new event restarts the timer, also a join and a leave between two passes. */

@@ -31,7 +31,7 @@ record RoomRetirement(AdminContext admin, ServerContext context, RoomEndpoints r
             throw MatrixException.createInvalidParameterError(
                     "servers must name " + MIN_HOLDER_COUNT + " other servers that keep the room");
         }
-        ClientErrors.requireStorage(context);
+        ClientErrors.requireCleanupStorage(context);
         Room room = rooms.findRoom(request);
         requireReplacement(room);
         ForgottenRoomDeleter deleter = admin.eraser().getRoomDeleter();

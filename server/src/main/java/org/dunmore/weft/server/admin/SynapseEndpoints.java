@@ -125,7 +125,7 @@ record SynapseEndpoints(
         boolean blocks = body.getBoolean("block", false);
         boolean purges = body.getBoolean("purge", true);
         return operator.rooms().prepareRoom(rooms.findRoom(request).getId()).thenCompose(room -> {
-            ClientErrors.requireStorage(context);
+            ClientErrors.requireCleanupStorage(context);
             if (blocks) {
                 operator.setBlocked(room.getId(), true);
             }

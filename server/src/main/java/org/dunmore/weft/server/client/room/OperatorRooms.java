@@ -97,7 +97,7 @@ public record OperatorRooms(
                         room, StateCategory.JOIN, StateCategory.INVITE, StateCategory.KNOCK, StateCategory.REMOVAL)
                 .toList();
         return SlicedLoop.runSteps(context, userIds, userId -> {
-                    ClientErrors.requireStorage(context);
+                    ClientErrors.requireCleanupStorage(context);
                     CompletableFuture<Void> leave = Memberships.isPresent(memberships.getShownMembership(room, userId))
                             ? memberships
                                     .leaveRoom(room.getId(), userId, "The server's operator has closed this room")
@@ -116,7 +116,7 @@ public record OperatorRooms(
 
     /** While a room is blocked, no local user can join it or invite to it. */
     public void setBlocked(RoomId roomId, boolean isBlocked) {
-        ClientErrors.requireStorage(context);
+        ClientErrors.requireCleanupStorage(context);
         memberships.blockedRooms.setBlocked(roomId, isBlocked);
     }
 
