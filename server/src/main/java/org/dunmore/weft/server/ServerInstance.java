@@ -221,6 +221,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                     node.setPollDelayMillis(pollInterval.getPeerDelayMillis());
                 })
                 .startSampling();
+        new CacheSweeper(eventLoop, node.getRooms().getCacheBudget()).startSweeping();
         diskState = node.getDiskState();
         diskState.setBacklogCheck(committer::hasBacklog);
         if (committer.getSpaceLevel() != SpaceLevel.AMPLE) {

@@ -104,6 +104,7 @@ public final class PagedIntArray {
 
     private int[] getValues(Page page) {
         int[] values = page.values;
+        page.sweepCount = 0;
         return values != null ? values : cache.loadPage(page);
     }
 

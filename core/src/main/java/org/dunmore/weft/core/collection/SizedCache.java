@@ -6,8 +6,11 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A least-recently-used cache with a limit on the total size of its values. Deterministic and not thread-safe. */
-public final class SizedCache<V> {
+public final class SizedCache<V> implements CacheBudget.Cache {
     private static final int ADMISSION_INTERVAL = 32;
+
+    /** The key of a null value that follows the entries which have not been used since the last sweep. */
+    private static final long SWEEP_MARKER = Long.MIN_VALUE;
 
     private final Long2ObjectLinkedOpenHashMap<V> values = new Long2ObjectLinkedOpenHashMap<>(0);
     private final ToIntFunction<V> sizeFunction;
@@ -33,7 +36,7 @@ public final class SizedCache<V> {
         V replaced = values.putAndMoveToLast(toKey(roomNumber, position), value);
         totalBytes += sizeFunction.applyAsInt(value) - (replaced == null ? 0 : sizeFunction.applyAsInt(replaced));
         while (totalBytes > maxBytes) {
-            totalBytes -= sizeFunction.applyAsInt(values.removeFirst());
+            evictOldest();
         }
     }
 
@@ -60,6 +63,31 @@ public final class SizedCache<V> {
                 remove(roomNumber, (int) key);
             }
         }
+    }
+
+    public void clear() {
+        values.clear();
+        values.trim();
+        totalBytes = 0;
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return totalBytes;
+    }
+
+    @Override
+    public boolean evictIdleEntries() {
+        while (values.containsKey(SWEEP_MARKER)) {
+            evictOldest();
+        }
+        values.put(SWEEP_MARKER, null);
+        return true;
+    }
+
+    private void evictOldest() {
+        V oldest = values.removeFirst();
+        totalBytes -= oldest == null ? 0 : sizeFunction.applyAsInt(oldest);
     }
 
     private static long toKey(int roomNumber, int position) {

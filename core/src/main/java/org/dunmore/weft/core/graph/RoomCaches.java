@@ -1,6 +1,8 @@
 package org.dunmore.weft.core.graph;
 
+import java.util.List;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.CacheBudget;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.state.StateCaches;
@@ -53,5 +55,14 @@ record RoomCaches(
                 new FetchedChunks(),
                 new RowWriter(),
                 new ByteWriter());
+    }
+
+    /** Returns a budget that has these caches. Its limit is half of the maximum of {@link #pages}. */
+    CacheBudget createBudget() {
+        CacheBudget budget = new CacheBudget(pages.getMaxBytes() / 2);
+        List.of(tails, rows, textBlocks, textPages, idTables, pasts).forEach(budget::addCache);
+        segments.joinBudget(budget);
+        state.joinBudget(budget);
+        return budget;
     }
 }

@@ -20,6 +20,7 @@ import java.util.function.ToIntBiFunction;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.collection.CacheBudget;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.event.Erasure;
 import org.dunmore.weft.core.event.ErasureEvents;
@@ -48,6 +49,7 @@ public final class RoomRegistry {
     final EventCodec codec = new EventCodec();
 
     final RoomCaches caches;
+    private final CacheBudget cacheBudget;
 
     private final KeyValueStore store;
     private final ServerIdentity identity;
@@ -93,6 +95,7 @@ public final class RoomRegistry {
         erasureCodes = new ErasureCodes(store);
         urgentMessages = new UrgentMessages(store);
         caches = new RoomCaches(store.createPageCache());
+        cacheBudget = caches.createBudget();
         Map<Integer, RoomId> storedRooms = new TreeMap<>();
         store.scanPrefix(Table.ROOMS.createKey(), (key, value) -> {
             storedRooms.put(new ByteReader(key, 1, key.length).readInt(), RoomId.read(new ByteReader(value)));
@@ -185,6 +188,11 @@ public final class RoomRegistry {
 
     public FetchedChunks getFetchedChunks() {
         return caches.fetchedChunks();
+    }
+
+    /** Returns the common limit of all caches whose entries belong to these rooms. */
+    public CacheBudget getCacheBudget() {
+        return cacheBudget;
     }
 
     public DeletedRooms getDeletedRooms() {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.graph;
 
+import org.dunmore.weft.core.collection.CacheBudget;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,11 @@ final class SegmentCache {
     private @Nullable Segment lastFound;
     private int lastRoomNumber;
     private int lastStartPosition;
+
+    void joinBudget(CacheBudget budget) {
+        budget.addCache(recent);
+        budget.addCache(reloaded);
+    }
 
     @Nullable
     Segment findSegment(int roomNumber, int startPosition) {

@@ -5,12 +5,13 @@ import java.lang.ref.WeakReference;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.dunmore.weft.core.collection.CacheBudget;
 
 /**
  * Limits the entries that all {@link FrontierCache}s of a store hold beyond their minimum capacity. At the limit, the cache
- * that was written least recently shrinks to that capacity.
+ * that was written least recently shrinks to that capacity. So does each that is not written between two sweeps.
  */
-final class FrontierBudget {
+final class FrontierBudget implements CacheBudget.Cache {
     /** Exceeds the capacities of one room's caches, so that they never evict each other. */
     private static final int MIN_ENTRY_COUNT = 4096;
 
@@ -20,6 +21,9 @@ final class FrontierBudget {
     /** The references are weak, so that they retain no deleted room. */
     private final SequencedMap<WeakReference<? extends Int2ObjectLinkedOpenHashMap<?>>, Integer> countsByCache =
             new LinkedHashMap<>();
+
+    /** Follows the caches that have not been written since the last sweep. */
+    private final WeakReference<Int2ObjectLinkedOpenHashMap<?>> sweepMarker = new WeakReference<>(null);
 
     private final long maxEntryCount;
     private long entryCount;
@@ -33,16 +37,34 @@ final class FrontierBudget {
         Integer previousCount = countsByCache.putLast(entries, excessCount);
         entryCount += excessCount - (previousCount == null ? 0 : previousCount);
         while (entryCount > maxEntryCount) {
-            Map.Entry<WeakReference<? extends Int2ObjectLinkedOpenHashMap<?>>, Integer> oldest =
-                    countsByCache.pollFirstEntry();
-            entryCount -= oldest.getValue();
-            Int2ObjectLinkedOpenHashMap<?> oldestEntries = oldest.getKey().get();
-            if (oldestEntries != null) {
-                while (oldestEntries.size() > FrontierCache.MIN_CAPACITY) {
-                    oldestEntries.removeFirst();
-                }
-                oldestEntries.trim();
+            shrinkOldestCache();
+        }
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return entryCount * BYTES_PER_ENTRY / 2;
+    }
+
+    @Override
+    public boolean evictIdleEntries() {
+        while (countsByCache.containsKey(sweepMarker)) {
+            shrinkOldestCache();
+        }
+        countsByCache.putLast(sweepMarker, 0);
+        return true;
+    }
+
+    private void shrinkOldestCache() {
+        Map.Entry<WeakReference<? extends Int2ObjectLinkedOpenHashMap<?>>, Integer> oldest =
+                countsByCache.pollFirstEntry();
+        entryCount -= oldest.getValue();
+        Int2ObjectLinkedOpenHashMap<?> oldestEntries = oldest.getKey().get();
+        if (oldestEntries != null) {
+            while (oldestEntries.size() > FrontierCache.MIN_CAPACITY) {
+                oldestEntries.removeFirst();
             }
+            oldestEntries.trim();
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.view;
 
 import java.util.BitSet;
+import org.dunmore.weft.core.collection.CacheBudget;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Room;
@@ -17,6 +18,10 @@ final class Ancestry {
     private static final int CACHE_BYTES = 2 << 20;
 
     private final SizedCache<Search> searches = new SizedCache<>(CACHE_BYTES, search -> search.retainedBytes);
+
+    Ancestry(CacheBudget budget) {
+        budget.addCache(searches);
+    }
 
     /** Returns whether {@code event} is the event at {@code descendantPosition} or one of its ancestors. */
     boolean isInPast(Room room, StoredEvent event, int descendantPosition) {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.collection.CacheBudget;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -45,12 +46,17 @@ public final class HistoryOrder {
     /** The pages of all rooms' orders. The caches hold 2 MiB of blocks and 0.5 MiB of locations. Only one room at a time has dirty entries. */
     record Tables(
             KeyValueStore store, PageTable<OrderBlock> blocks, PageTable<int[]> locations, IntSet dirtySummaryIds) {
-        Tables(KeyValueStore store) {
+        Tables(KeyValueStore store, CacheBudget budget) {
             this(
                     store,
-                    new PageTable<>(store, Table.ORDER_BLOCKS, 256, OrderBlock::decode, OrderBlock::encode),
+                    new PageTable<>(store, Table.ORDER_BLOCKS, budget, 8 << 10, OrderBlock::decode, OrderBlock::encode),
                     new PageTable<>(
-                            store, Table.ORDER_LOCATIONS, 256, Tables::decodeLocations, Tables::encodeLocations),
+                            store,
+                            Table.ORDER_LOCATIONS,
+                            budget,
+                            Integer.BYTES * LOCATIONS_PER_PAGE,
+                            Tables::decodeLocations,
+                            Tables::encodeLocations),
                     new IntLinkedOpenHashSet());
         }
 

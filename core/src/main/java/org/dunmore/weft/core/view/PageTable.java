@@ -3,6 +3,7 @@ package org.dunmore.weft.core.view;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.function.Function;
+import org.dunmore.weft.core.collection.CacheBudget;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Numbered mutable pages of every room in one table, behind a cache. Changes reach the store at {@link #flushPages}. */
 final class PageTable<P> {
+    private static final int CACHED_PAGE_COUNT = 256;
+
     private final KeyValueStore store;
     private final Table table;
     private final Function<byte[], P> decoder;
@@ -29,14 +32,15 @@ final class PageTable<P> {
     PageTable(
             KeyValueStore store,
             Table table,
-            int cachedPageCount,
+            CacheBudget budget,
+            int pageBytes,
             Function<byte[], P> decoder,
             Function<P, byte[]> encoder) {
         this.store = store;
         this.table = table;
         this.decoder = decoder;
         this.encoder = encoder;
-        cache = new SizedCache<>(cachedPageCount, _ -> 1);
+        cache = budget.addCache(new SizedCache<>((long) CACHED_PAGE_COUNT * pageBytes, _ -> pageBytes));
     }
 
     P getPage(int roomNumber, int pageNumber) {

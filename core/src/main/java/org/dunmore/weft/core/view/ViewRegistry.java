@@ -13,13 +13,14 @@ import org.dunmore.weft.core.store.Table;
 public final class ViewRegistry {
     private final KeyValueStore store;
     private final HistoryOrder.Tables orderTables;
-    private final Ancestry ancestry = new Ancestry();
+    private final Ancestry ancestry;
     private final Int2ObjectMap<RoomView> viewsByRoomNumber = new Int2ObjectOpenHashMap<>();
     private Consumer<Room> expiryListener = _ -> {};
 
     public ViewRegistry(KeyValueStore store, RoomRegistry rooms) {
         this.store = store;
-        orderTables = new HistoryOrder.Tables(store);
+        orderTables = new HistoryOrder.Tables(store, rooms.getCacheBudget());
+        ancestry = new Ancestry(rooms.getCacheBudget());
         rooms.addDeletionListener(room -> viewsByRoomNumber.remove(room.getNumber()));
         rooms.addTypeListener(EventTypes.ERASURE, (room, _) -> getView(room).handleErasureEvent());
         rooms.addTypeListener(

@@ -27,6 +27,9 @@ class PagedCollectionsTest {
             IntArrayList model = models.get(number);
             int index = random.nextInt(model.size() + 1);
             int choice = random.nextInt(100);
+            if (random.nextInt(10) == 0) {
+                cache.evictIdleEntries();
+            }
             if (choice < 2) {
                 array.truncate(index);
                 model.size(index);

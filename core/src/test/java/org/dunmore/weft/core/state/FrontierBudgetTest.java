@@ -32,6 +32,22 @@ class FrontierBudgetTest {
         assertThat(rebuiltState.getMembership(formatUserId(INVITE_COUNT))).isNotEqualTo(Membership.INVITE);
     }
 
+    @Test
+    void sweepsEvictTheOldStatesOfARoomWithoutStateEvents() {
+        TestRoom room = createRoom(1);
+        int frontier = inviteUsers(room, 0, INVITE_COUNT);
+        RoomState state = room.getState();
+        inviteUsers(room, INVITE_COUNT, INVITE_COUNT + 50);
+
+        caches.frontierBudget.evictIdleEntries();
+        assertThat(caches.frontierBudget.getRetainedBytes()).isPositive();
+        caches.frontierBudget.evictIdleEntries();
+
+        assertThat(caches.frontierBudget.getRetainedBytes()).isZero();
+        assertThat(room.graph.getState(frontier)).isNotSameAs(state);
+        assertThat(room.graph.getState(frontier).computeDigest()).isEqualTo(state.computeDigest());
+    }
+
     private TestRoom createRoom(int roomNumber) {
         TestRoom room = new TestRoom();
         room.graph = new StateGraph(new MemoryStore(), roomNumber, caches, position -> {

@@ -24,6 +24,7 @@ import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.pull.PullTarget;
 import org.dunmore.weft.federation.pull.PullTopic;
@@ -230,7 +231,7 @@ public final class AdvanceBans implements PullTopic {
         EventSet heldEvents = findHeldEvents(requester);
         boolean isMember = room.getServers().isJoined(requester.serverName());
         List<Integer> positions = new ArrayList<>();
-        room.getCurrentState().forEach(event -> {
+        room.getCurrentState().selectEvents(StateCategory.REMOVAL).forEach(event -> {
             if (event.getMembership() == Membership.BAN
                     && event.getPosition() >= cursor
                     && (isMember || Identifiers.isUserOfServer(event.getStateKey(), requester.serverName()))

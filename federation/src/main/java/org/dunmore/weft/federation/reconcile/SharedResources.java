@@ -38,6 +38,7 @@ final class SharedResources {
     SharedResources(NodeContext context) {
         scheduler = context.scheduler();
         streams = new StreamTable(context.scheduler());
+        context.rooms().getCacheBudget().addCache(packCache);
         unprovenErasures = new UnprovenErasures(context);
     }
 

@@ -2,14 +2,14 @@ package org.dunmore.weft.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
@@ -31,12 +31,8 @@ final class TemporarySwapFile implements SwapFile, AutoCloseable {
     private final Consumer<StorageException> readFailureListener;
 
     /** By slot. The file is never synced, so only a checksum reveals a write that the kernel has lost. */
-    private final IntArrayList checksums = new IntArrayList();
+    private final Int2IntMap checksums = new Int2IntOpenHashMap(0);
 
-    /** The slots that already have their disk space. */
-    private final BitSet writtenSlots = new BitSet();
-
-    private ByteBuffer buffer = ByteBuffer.allocate(0);
     private @Nullable RandomAccessFile file;
     private boolean hasLoggedFailure;
 
@@ -52,35 +48,34 @@ final class TemporarySwapFile implements SwapFile, AutoCloseable {
 
     @Override
     public boolean writePage(int slot, int[] values) {
-        if (!writtenSlots.get(slot)
+        if (!checksums.containsKey(slot)
                 && freeBytes.getAsLong() - (long) Integer.BYTES * values.length < GroupCommitter.RESUME_BYTES) {
             logWriteFailure("less than " + (GroupCommitter.RESUME_BYTES >> 20) + " MiB would stay free");
             return false;
         }
+        ByteBuffer buffer = allocateBuffer(values);
         try {
             if (file == null) {
-                buffer = ByteBuffer.allocate(Integer.BYTES * values.length).order(ByteOrder.nativeOrder());
                 file = openUnlinkedFile();
             }
             buffer.asIntBuffer().put(values);
-            file.seek((long) slot * buffer.capacity());
+            file.seek(getOffset(slot));
             file.write(buffer.array());
         } catch (IOException e) {
             logWriteFailure(e.toString());
             return false;
         }
-        writtenSlots.set(slot);
-        checksums.size(Math.max(checksums.size(), slot + 1));
-        checksums.set(slot, computeChecksum());
+        checksums.put(slot, computeChecksum(buffer));
         return true;
     }
 
     @Override
     public void readPage(int slot, int[] values) {
+        ByteBuffer buffer = allocateBuffer(values);
         try {
-            requireNonNull(file).seek((long) slot * buffer.capacity());
+            requireNonNull(file).seek(getOffset(slot));
             file.readFully(buffer.array());
-            if (computeChecksum() != checksums.getInt(slot)) {
+            if (computeChecksum(buffer) != checksums.get(slot)) {
                 throw new IOException("page " + slot + " has a wrong checksum");
             }
         } catch (IOException e) {
@@ -118,7 +113,15 @@ final class TemporarySwapFile implements SwapFile, AutoCloseable {
         }
     }
 
-    private int computeChecksum() {
+    private static long getOffset(int slot) {
+        return (long) slot * SLOT_LENGTH * Integer.BYTES;
+    }
+
+    private static ByteBuffer allocateBuffer(int[] values) {
+        return ByteBuffer.allocate(Integer.BYTES * values.length).order(ByteOrder.nativeOrder());
+    }
+
+    private static int computeChecksum(ByteBuffer buffer) {
         CRC32C checksum = new CRC32C();
         checksum.update(buffer.array());
         return (int) checksum.getValue();

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.render;
 
 import java.util.BitSet;
 import java.util.function.Consumer;
+import org.dunmore.weft.core.collection.CacheBudget;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
@@ -21,9 +22,8 @@ public final class RenderCache {
     /** The record, its strings and the array header. */
     private static final int EVENT_OVERHEAD_BYTES = 192;
 
-    private final int maxBytes;
     private final Consumer<RenderCache> firstEntryListener;
-    private SizedCache<Entry> entries;
+    private final SizedCache<Entry> entries;
     private boolean hasEntries;
 
     /** A chunk grows, and {@link SizedCache} needs the size at which it was added. */
@@ -42,15 +42,14 @@ public final class RenderCache {
     }
 
     /** {@code firstEntryListener} runs whenever a new or cleared cache gets an entry. */
-    public RenderCache(int maxBytes, Consumer<RenderCache> firstEntryListener) {
+    public RenderCache(CacheBudget budget, int maxBytes, Consumer<RenderCache> firstEntryListener) {
         this.firstEntryListener = firstEntryListener;
-        this.maxBytes = maxBytes;
-        entries = new SizedCache<>(maxBytes, Entry::byteCount);
+        entries = budget.addCache(new SizedCache<>(maxBytes, Entry::byteCount));
     }
 
     public void clear() {
         hasEntries = false;
-        entries = new SizedCache<>(maxBytes, Entry::byteCount);
+        entries.clear();
     }
 
     /** Returns the event at {@code position}, or null if timelines do not show it. */

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import org.dunmore.weft.core.collection.CacheBudget;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.EvictedContentException;
@@ -19,7 +20,7 @@ import org.dunmore.weft.server.http.ContentCoding;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks of a backlog, rendered in one pass and kept only in compressed form. See journal/sync.md. */
-final class ChunkCache {
+final class ChunkCache implements CacheBudget.Cache {
     /** Readers of one gap advance in turn, so this needs to hold only the distance between them. */
     private static final int CACHE_BYTES = 3 << 20;
 
@@ -31,11 +32,25 @@ final class ChunkCache {
 
     private final SizedCache<Entry> entries =
             new SizedCache<>(CACHE_BYTES, entry -> entry.length + entry.chunk.estimateRetainedBytes());
-    private final ByteRing ring = new ByteRing(CACHE_BYTES);
+    private ByteRing ring = new ByteRing(CACHE_BYTES);
     private final JsonOutput output = new JsonOutput(0);
 
     /** A chunk without its bytes, and where the ring has them. */
     private record Entry(WholeChunk chunk, long offset, int length) {}
+
+    @Override
+    public long getRetainedBytes() {
+        return entries.getRetainedBytes() == 0 ? 0 : CACHE_BYTES;
+    }
+
+    @Override
+    public boolean evictIdleEntries() {
+        entries.evictIdleEntries();
+        if (entries.getRetainedBytes() == 0) {
+            ring = new ByteRing(CACHE_BYTES);
+        }
+        return true;
+    }
 
     /** Returns the chunk at {@code startPosition}, or null if the log ends in it or it is too large. */
     @Nullable

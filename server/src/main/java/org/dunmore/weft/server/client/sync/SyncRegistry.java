@@ -60,7 +60,7 @@ final class SyncRegistry {
     private final UserRooms userRooms;
     private final LostJoins lostJoins;
     private final DeletedMemberships deletedMemberships;
-    private final SizedCache<MessageBlock> messageBlocks = MessageIndex.createCache();
+    private final SizedCache<MessageBlock> messageBlocks;
     private final Map<String, SyncUser> usersById = new HashMap<>();
     private final Int2ObjectMap<SyncRoom> roomsByNumber = new Int2ObjectOpenHashMap<>();
 
@@ -79,6 +79,7 @@ final class SyncRegistry {
         this.views = views;
         this.userData = userData;
         this.workQueue = workQueue;
+        messageBlocks = context.rooms().getCacheBudget().addCache(MessageIndex.createCache());
         changeLog = context.feed().getChangeLog();
         unreadCounter = new UnreadCounter(context.store(), context.commitGate(), workQueue, userData);
         roomTypes = new RoomTypes(context);

@@ -65,19 +65,19 @@ public final class TimelineApi {
                 rooms,
                 views,
                 userData,
-                new RenderCache(RenderCache.HISTORY_BYTES, _ -> {}),
+                new RenderCache(rooms.getCacheBudget(), RenderCache.HISTORY_BYTES, _ -> {}),
                 new SyncPositions(registry, tokens),
                 new MergedLevels(context.store(), context.commitGate()),
                 new DeliveredLevels(),
                 workQueue);
-        RenderCache pageCache = new RenderCache(RenderCache.PAGE_BYTES, cache -> {
+        RenderCache pageCache = new RenderCache(rooms.getCacheBudget(), RenderCache.PAGE_BYTES, cache -> {
             var _ = context.eventLoop().schedule(cache::clear, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
         });
         SyncServices syncServices = new SyncServices(
                 services,
                 registry,
                 pageCache,
-                new ChunkCache(),
+                rooms.getCacheBudget().addCache(new ChunkCache()),
                 new PageSizes(context.time()),
                 new RoomSummaries(),
                 tokens);
