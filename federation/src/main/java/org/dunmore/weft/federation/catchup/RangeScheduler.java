@@ -50,6 +50,17 @@ public final class RangeScheduler {
             long requestedCount,
             long backlogCount,
             long creditCount) {
+        public Source withMinRate(double minRate) {
+            return new Source(
+                    Math.max(rate, minRate),
+                    responseMillis,
+                    deliveredCount,
+                    owedCount,
+                    requestedCount,
+                    backlogCount,
+                    creditCount);
+        }
+
         /** Returns the milliseconds that the owed events take. */
         public double estimateWorkMillis() {
             return estimateMillis(owedCount);

@@ -41,6 +41,9 @@ final class InboundRanges {
     /** Runs on {@link #owingMillis}, so that the wait for a request does not lower the rate. */
     private RateMeter rate = new RateMeter(0);
 
+    /** The same over four times as long, which a retransmission timeout hardly lowers. */
+    private RateMeter sustainedRate = new RateMeter(0);
+
     private Mode mode = Mode.FOLLOWING;
     private long owingMillis;
     private long clockMillis;
@@ -94,8 +97,9 @@ final class InboundRanges {
     }
 
     /** The source has yet to send {@code partialCount} events of a pack that it has begun. */
-    void recordEnd(RangeEnd end, double partialCount) {
-        setBacklogCount(end.backlogCount());
+    void recordEnd(RangeEnd end, double partialCount, int minRangeCount) {
+        // Requests for less than a range would follow the room's live events without end.
+        setBacklogCount(end.isResponse() || end.backlogCount() >= minRangeCount ? end.backlogCount() : 0);
         if (!end.isResponse()) {
             return;
         }
@@ -117,6 +121,7 @@ final class InboundRanges {
         if (mode == Mode.FOLLOWING && backlogCount == 0) {
             // Live events and earlier gaps say nothing about the present rate.
             rate = new RateMeter(0);
+            sustainedRate = new RateMeter(0);
             owingMillis = 0;
             deliveredCount = 0;
         }
@@ -124,8 +129,15 @@ final class InboundRanges {
         owingMillis = Math.max(owingMillis, connection.getPeer().getMinRoundTripMillis());
         deliveredCount += eventCount;
         rate.addCount(Math.round(RATE_SCALE * eventCount), connection.getPeer().getPeriodMillis() / 2, owingMillis);
+        sustainedRate.addCount(
+                Math.round(RATE_SCALE * eventCount), 2 * connection.getPeer().getPeriodMillis(), owingMillis);
         owedCount = Math.max(0, owedCount - eventCount);
         backlogCount = mode == Mode.FOLLOWING ? pendingCount : backlogCount;
+    }
+
+    /** Returns events a second. */
+    double getSustainedRate() {
+        return sustainedRate.getRatePerSecond(owingMillis) / RATE_SCALE;
     }
 
     int getBacklogCount() {

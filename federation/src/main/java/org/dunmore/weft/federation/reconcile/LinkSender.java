@@ -66,8 +66,8 @@ final class LinkSender {
     }
 
     /** Returns the cost. */
-    long handleRangeRequest(RangeRequest request) {
-        return outbound == null ? 0 : outbound.handleRangeRequest(request);
+    long handleRangeRequest(RangeRequest request, boolean isEagerLink) {
+        return outbound == null ? 0 : outbound.handleRangeRequest(request, isEagerLink);
     }
 
     void recordChainLengths(Announce announce) {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The ranges that a subscriber has requested from one stream. Each is a part of the log, less what other sources send. */
 final class OutboundRanges {
+    /** A range includes the rest of the backlog if that has at most this many events, which are not worth a request. */
+    static final int MAX_REMAINDER_COUNT = 64;
+
     /** Bounds the time of one request. */
     private static final int MAX_SCANNED_ROWS = 2 * RangeRequest.MAX_EVENTS;
 
@@ -122,7 +125,9 @@ final class OutboundRanges {
             target.addPrefix(index, room.getChains().getBranch(index).getHeadSequence());
         }
         EventSet held = holdings.getEvents().createCopy();
-        ranges.add(selectRange(held, target, eventCount));
+        int missingCount = held.countMissing();
+        ranges.add(
+                selectRange(held, target, missingCount - eventCount > MAX_REMAINDER_COUNT ? eventCount : missingCount));
     }
 
     private void addReassignedRange(ChainVector start, ChainVector end) {

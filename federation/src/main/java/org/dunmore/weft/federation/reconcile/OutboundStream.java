@@ -113,8 +113,14 @@ final class OutboundStream implements Connection.StreamWorker {
     /** Whether a backlog is sent only in requested ranges. */
     private boolean bounded;
 
-    /** Whether the subscriber knows of the backlog that awaits its next request. */
-    private boolean backlogReported;
+    /** The backlog of the last {@link RangeEnd}. */
+    private int reportedBacklogCount;
+
+    /** Whether the last {@link RangeRequest} has left no backlog. */
+    private boolean backlogAssigned;
+
+    /** Whether the link was eager at the last {@link RangeRequest}. */
+    private boolean eager;
 
     private boolean caughtUp;
     private boolean closed;
@@ -166,7 +172,7 @@ final class OutboundStream implements Connection.StreamWorker {
     }
 
     /** Answers {@code rangeRequest}, and returns the cost. A peer without the right to read gets an empty range. */
-    long handleRangeRequest(RangeRequest rangeRequest) {
+    long handleRangeRequest(RangeRequest rangeRequest, boolean isEagerLink) {
         if (closed || rangeRequest.streamId() != request.streamId()) {
             return 0;
         }
@@ -175,19 +181,22 @@ final class OutboundStream implements Connection.StreamWorker {
             return cost;
         }
         bounded = mayRead && rangeRequest.action() != RangeAction.FOLLOW;
+        eager = isEagerLink;
         RangeEnd response = new RangeEnd(request.streamId(), true, 0, 0, List.of());
         if (mayRead) {
             ranges = ranges == null ? new OutboundRanges(local, holdings) : ranges;
             cost += ranges.handleRequest(rangeRequest);
             cursor = Math.max(cursor, holdings.getEvents().findFirstGapBound());
+            backlogAssigned = rangeRequest.action() != RangeAction.PAUSE
+                    && holdings.getEvents().countMissing() <= OutboundRanges.MAX_REMAINDER_COUNT;
             response = new RangeEnd(
                     request.streamId(),
                     true,
                     ranges.getUnsentCount() + unstartedCount,
-                    awaitsRangeRequest() ? holdings.getEvents().countMissing() : 0,
+                    hasBacklog() ? holdings.getEvents().countMissing() : 0,
                     ranges.listEnd(ChainVector.fromList(rangeRequest.start())));
         }
-        backlogReported = response.backlogCount() > 0;
+        reportedBacklogCount = response.backlogCount();
         if (rangeRequest.action() == RangeAction.NEXT || rangeRequest.action() == RangeAction.REASSIGN) {
             connection.sendMessage(response);
         }
@@ -195,9 +204,16 @@ final class OutboundStream implements Connection.StreamWorker {
         return cost;
     }
 
-    /** Live events need no range. */
+    /** Returns whether part of a gap is in no range. The events that follow an assigned gap are live, however many they are. */
+    private boolean hasBacklog() {
+        return bounded
+                && holdings.getEvents().countMissing() > OutboundRanges.MAX_REMAINDER_COUNT
+                && (!backlogAssigned || isRelayingGap());
+    }
+
+    /** Of the streams that share a gap, only the tree edge sends live events. */
     private boolean awaitsRangeRequest() {
-        return bounded && holdings.getEvents().countMissing() > MAX_INTERLEAVED_EVENT_COUNT;
+        return hasBacklog() || (bounded && !eager);
     }
 
     private OutboundRanges.@Nullable Range getFirstRange() {
@@ -226,14 +242,10 @@ final class OutboundStream implements Connection.StreamWorker {
     }
 
     void scheduleWork() {
-        if (!backlogReported && !closed && mayRead && awaitsRangeRequest()) {
-            backlogReported = true;
-            connection.sendMessage(new RangeEnd(
-                    request.streamId(),
-                    false,
-                    countRangeEvents(),
-                    holdings.getEvents().countMissing(),
-                    List.of()));
+        if (!closed && mayRead && hasBacklog() && holdings.getEvents().countMissing() > 2 * reportedBacklogCount) {
+            reportedBacklogCount = holdings.getEvents().countMissing();
+            connection.sendMessage(
+                    new RangeEnd(request.streamId(), false, countRangeEvents(), reportedBacklogCount, List.of()));
         }
         if (!hasWork()) {
             return;

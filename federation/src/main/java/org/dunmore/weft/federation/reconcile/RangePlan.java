@@ -101,6 +101,12 @@ final class RangePlan {
         return !sources.isEmpty();
     }
 
+    /** Returns whether a gap is being divided, and too little of it is unassigned for a further source. */
+    boolean isGapAssigned() {
+        return !sources.isEmpty()
+                && listSources().stream().allMatch(source -> source.backlogCount() < getMinRangeCount());
+    }
+
     private @Nullable Range getFirstRange() {
         return ranges.isEmpty() ? null : ranges.getFirst();
     }
@@ -149,6 +155,12 @@ final class RangePlan {
                 ranges.add(new Range(message.end(), assignedCount, stream, now, response.finalDeliveredCount()));
                 share.responseOffset = assignedCount;
             } else {
+                // The source adds the events that share signatures with the range, and their ancestors.
+                long addedCount = openRanges.computeAssignedEvents().countMissing(message.end());
+                if (addedCount >= getMinRangeCount()) {
+                    assignedCount += addedCount;
+                    ranges.add(new Range(message.end(), assignedCount, stream, now, response.finalDeliveredCount()));
+                }
                 // A reassigned range delays the source's others, and its backlog excludes all that precede it.
                 ranges.stream().filter(range -> range.stream.equals(stream)).forEach(range -> {
                     range.finalDeliveredCount = response.finalDeliveredCount();
@@ -274,7 +286,7 @@ final class RangePlan {
         List<Range> relievedRanges = lastRanges.subList(
                 0,
                 RangeScheduler.countRelievedRanges(
-                        describeSource(last),
+                        describeSource(last).withMinRate(last.ranges.getSustainedRate()),
                         describeSource(helper),
                         lastRanges.stream().map(openRanges::countEvents).toList()));
         openRanges.mergeAdjacentRanges(relievedRanges::contains);

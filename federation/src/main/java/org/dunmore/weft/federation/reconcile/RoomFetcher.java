@@ -187,6 +187,7 @@ final class RoomFetcher implements Subscription.Listener {
         }
         return !gapStreams.isEmpty()
                 && suppliesSite()
+                && !plan.isGapAssigned()
                 && gapStreams.size() < RangeScheduler.MAX_SOURCES
                 && gapStreams.stream()
                         .allMatch(stream -> stream.supportsRanges() && !mayShareLink(peer, stream.link.getPeer()))
@@ -197,7 +198,7 @@ final class RoomFetcher implements Subscription.Listener {
                                                 .isFetching()
                                         || (!stream.isCaughtUp()
                                                 && stream.ranges.getMode() == InboundRanges.Mode.FOLLOWING
-                                                && !streams.isSilent(stream.connection))));
+                                                && !stream.connection.isOverdue())));
     }
 
     /** Several servers of a site can each report a gap. The top one does not wait, or they would all wait for each other. */

@@ -270,7 +270,7 @@ public final class RoomLink {
                 return MESSAGE_COST;
             }
             case RangeRequest request -> {
-                return MESSAGE_COST + sender.handleRangeRequest(request);
+                return MESSAGE_COST + sender.handleRangeRequest(request, state.isEager());
             }
             case Unsubscribe _ -> sender.closeOutbound();
             case HeadsRequest _ -> {
