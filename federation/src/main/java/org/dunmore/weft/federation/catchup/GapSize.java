@@ -17,11 +17,16 @@ public final class GapSize {
 
     /** Returns whether the events of {@code room} from {@code startPosition} on are a large gap. */
     public static boolean isLarge(Room room, int startPosition) {
+        return hasMinBytes(room, startPosition, LARGE_BYTES);
+    }
+
+    /** Returns whether the events of {@code room} from {@code startPosition} on take at least {@code minBytes} in a gap. */
+    public static boolean hasMinBytes(Room room, int startPosition, int minBytes) {
         int eventCount = room.getLength() - startPosition;
-        if (eventCount < MIN_EVENT_COUNT || eventCount >= LARGE_BYTES / TYPICAL_EVENT_BYTES) {
+        if (eventCount < MIN_EVENT_COUNT || eventCount >= minBytes / TYPICAL_EVENT_BYTES) {
             return eventCount >= MIN_EVENT_COUNT;
         }
-        return (long) estimateEventBytes(room, eventCount) * eventCount >= LARGE_BYTES;
+        return (long) estimateEventBytes(room, eventCount) * eventCount >= minBytes;
     }
 
     /** Returns about the bytes that one of the last {@code eventCount} events of {@code room} takes in a pack. */

@@ -73,6 +73,9 @@ final class BridgeFinder {
             boolean relayed = bridge.isOverWan() && bridge.getAddresses().isEmpty();
             boolean optional = !bridge.isSoleContact() && (relayed || isPresent(bridge) || planner.isLinkFull(bridge));
             dials.requestConnection(bridge, optional ? DialPriority.FIRST_LAZY : DialPriority.REQUIRED);
+            if (optional && !bridge.isConnected()) {
+                dials.prioritizePeer(bridge);
+            }
         }
         return bridge != null && now < bridgeEndMillis ? Math.min(nextMillis, bridgeEndMillis) : nextMillis;
     }

@@ -19,6 +19,9 @@ final class SiteContacts {
     /** How long a link stays lazy after the last sign of a gap. */
     private static final long LEASE_MILLIS = 15_000;
 
+    /** The 20 contacts of a site with four others cost a twentieth of such a gap. */
+    private static final int MIN_GAP_BYTES_FOR_ALL_CONTACTS = 1_000_000;
+
     private static final class Contact {
         int lengthWhenConnected;
         long leaseEndMillis = Scheduler.DISTANT_PAST;
@@ -39,10 +42,10 @@ final class SiteContacts {
     }
 
     /**
-     * Dials the contacts that have missed an urgent message or a large part of this server's log, and all if {@code largeGapPending}.
+     * Dials the contacts that have missed an urgent message or a large part of this server's log, or that may hold the {@code pendingBytes} which it expects.
      * Returns whether any is linked.
      */
-    boolean updateContacts(List<List<Peer>> sites, int siteRank, Room room, boolean largeGapPending, long now) {
+    boolean updateContacts(List<List<Peer>> sites, int siteRank, Room room, long pendingBytes, long now) {
         Map<Peer, Contact> formerContacts = contacts;
         contacts = sites.isEmpty() ? Map.of() : new HashMap<>();
         if (sites.size() > MAX_SITE_COUNT) {
@@ -60,8 +63,12 @@ final class SiteContacts {
                     contact.lengthWhenConnected = room.getLength();
                 }
                 contacts.put(peer, contact);
-                if (largeGapPending
-                        || GapSize.isLarge(room, contact.lengthWhenConnected)
+                // One contact makes a link usable. The others go around its hostile ends, which one site can do for
+                // all.
+                boolean isPrimary = site.equals(sites.getFirst()) || peer.equals(site.getFirst());
+                int minBytes = isPrimary ? GapSize.LARGE_BYTES : MIN_GAP_BYTES_FOR_ALL_CONTACTS;
+                if (pendingBytes >= minBytes
+                        || GapSize.hasMinBytes(room, contact.lengthWhenConnected, minBytes)
                         || room.getUrgentPosition() >= contact.lengthWhenConnected) {
                     contact.leaseEndMillis = now + LEASE_MILLIS;
                     dials.requestConnection(peer, DialPriority.GAP);

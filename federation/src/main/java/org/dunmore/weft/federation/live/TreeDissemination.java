@@ -93,7 +93,7 @@ public final class TreeDissemination implements Dissemination {
                         : List.of(),
                 getSiteRank(),
                 replica.getRoom(),
-                replica.isLargeGapPending(),
+                replica.getPendingBytes(),
                 now);
         nextMillis = Math.min(nextMillis, bridgeFinder.updateBridge(now));
         setLinkModes(now);

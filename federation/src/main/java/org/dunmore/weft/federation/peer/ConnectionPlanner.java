@@ -98,7 +98,7 @@ public final class ConnectionPlanner {
         }
     }
 
-    /** Gives the requests for {@code peer} more turns than the other urgent ones, because a room without a parent or a server without a relay waits for it. */
+    /** Gives the requests for {@code peer} more turns than the other urgent ones, because a room or a server without a relay has no other path. A lazy link to it yields to no gap. */
     public void prioritizePeer(Peer peer) {
         getNeed(peer).orphanLeaseEndMillis = scheduler.getNow() + LEASE_MILLIS;
     }
@@ -285,7 +285,7 @@ public final class ConnectionPlanner {
         }
         long dueMillis =
                 Math.max(need.lastDialMillis + getIntervalMillis(need, priority), peer.protocolFaults.getEndMillis());
-        dueMillis = Math.max(dueMillis, policy.getYieldEndMillis(peer, priority));
+        dueMillis = Math.max(dueMillis, policy.getYieldEndMillis(need, priority, now));
         if (now < dueMillis) {
             return dueMillis;
         }

@@ -12,8 +12,8 @@ final class DialPolicy {
     /** After the first recovery of a heal, the urgent dials have this long to connect and start their gaps. */
     private static final long RECOVERY_YIELD_MILLIS = 3000;
 
-    /** Further lazy links to other sites wait at most this long for a gap, which a hostile member can prolong. */
-    private static final long MAX_GAP_YIELD_MILLIS = 15_000;
+    /** Lazy links to other sites wait at most this long for gaps, which a hostile member can prolong. P4 allows 60 s. */
+    private static final long MAX_GAP_YIELD_MILLIS = 40_000;
 
     /** A room's first lazy link may yield for this long. It is the only path around a parent that withholds. */
     private static final long FIRST_LAZY_TIMEOUT_MILLIS = 15_000;
@@ -116,7 +116,8 @@ final class DialPolicy {
     }
 
     /** Returns until when a dial leaves the links and the CPU to the latest heal. */
-    long getYieldEndMillis(Peer peer, DialPriority priority) {
+    long getYieldEndMillis(DialNeed need, DialPriority priority, long now) {
+        Peer peer = need.peer;
         if (priority.isUrgent()) {
             return Scheduler.DISTANT_PAST;
         }
@@ -124,10 +125,14 @@ final class DialPolicy {
             // A member's request outlasts the report of its return by one lease.
             return uplink.getHealStartMillis() + RECOVERY_YIELD_MILLIS + ConnectionPlanner.LEASE_MILLIS;
         }
-        boolean yieldsToGap = priority == DialPriority.LAZY && (peer.isShared() || peer.isOverWan());
-        long gapEndMillis = yieldsToGap ? uplink.getGapEndMillis() : Scheduler.DISTANT_PAST;
-        return uplink.getHealStartMillis()
-                + Math.clamp(gapEndMillis - uplink.getHealStartMillis(), RECOVERY_YIELD_MILLIS, MAX_GAP_YIELD_MILLIS);
+        // On a slow link the budget spreads the first lazy links, and a later start would let the last ones miss P4.
+        boolean yieldsToGap = priority == DialPriority.FIRST_LAZY
+                ? peer.isOverWan() && uplink.hasRateEvidence() && now >= need.orphanLeaseEndMillis
+                : priority == DialPriority.LAZY && (peer.isShared() || peer.isOverWan());
+        long gapEndMillis = Math.min(uplink.getGapEndMillis(), uplink.getSeriesStartMillis() + MAX_GAP_YIELD_MILLIS);
+        return Math.max(
+                uplink.getHealStartMillis() + RECOVERY_YIELD_MILLIS,
+                yieldsToGap ? gapEndMillis : Scheduler.DISTANT_PAST);
     }
 
     /**

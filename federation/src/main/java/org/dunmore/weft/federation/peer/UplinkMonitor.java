@@ -51,6 +51,7 @@ final class UplinkMonitor {
     private final Map<String, Long> overloadDelays = new HashMap<>();
 
     private long firstRecoveryMillis = Scheduler.DISTANT_PAST;
+    private long seriesStartMillis = Scheduler.DISTANT_PAST;
     private long lastRecoveryMillis = Scheduler.DISTANT_PAST;
     private long firstSaturatedMillis = Scheduler.DISTANT_PAST;
     private long lastSaturatedMillis = Scheduler.DISTANT_PAST;
@@ -81,6 +82,7 @@ final class UplinkMonitor {
             gapBytesPerSecond = 0;
             hasRateEvidence = false;
         }
+        seriesStartMillis = now - lastRecoveryMillis > YIELD_PAUSE_MILLIS ? now : seriesStartMillis;
         lastRecoveryMillis = now;
         sampledMillis = Scheduler.DISTANT_PAST;
     }
@@ -124,6 +126,11 @@ final class UplinkMonitor {
 
     boolean isReconnecting(long now) {
         return now - lastRecoveryMillis <= RECONNECTION_MILLIS;
+    }
+
+    /** Returns the start of the first of the latest heals that were at most {@link #YIELD_PAUSE_MILLIS} apart. */
+    long getSeriesStartMillis() {
+        return seriesStartMillis;
     }
 
     long getHealStartMillis() {
