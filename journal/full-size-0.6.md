@@ -84,7 +84,7 @@ From 75 to 135 s the machines were 50 to 77% idle, waiting for the last joins of
 The run's own timeout ended it 80 s into the heal, which had not converged. With 2.5 servers on a thread, loops waited for a core twice as long as they ran. Link updates took 19% of the samples in the heal, and 16% in the set-up.
 
 At `d8bafc89`, seed 7305, the set-up alone took **182 s**. Half of the servers had their first joins at 60 s, 90% at 86 s, and the last at 126 s; the other joins took until 169 s. No server refused or throttled another.
-707 join requests failed and were repeated: the servers logged "not connected" for the named server, and gave up after about 25 s. The cause is not traced, and the earlier run did not count such failures.
+707 join requests failed and were repeated: the servers logged "not connected" for the named server, and gave up after about 25 s. [Paced handshakes](set-up-at-1000-servers.md#one-busy-server-paced-its-whole-site) were the cause. The earlier run did not count such failures.
 
 ## Smaller scenarios against 0.5.0
 

@@ -61,6 +61,28 @@ A server of a site of 125 then gets one urgent handshake in 21 s. Pacing now tak
 The simulator does not confirm the gain, because its handshakes wait for no CPU. With the rate evidence removed, the joins of 500 servers took 60 s before and 71 s after, both limited by single late descriptors.
 On field links at a quarter of their rates, 100 servers took 62 s before and 64 s after.
 
+### One busy server paced its whole site
+
+At `d8bafc89` the set-up still took 182 s, and 707 joins failed. The servers' logs had 4,137 joins that waited over 10 s for a connection:
+
+| Observation | Conclusion |
+|---|---|
+| 4,129 named a server of another site | A rule for shared paths |
+| 4,092 waited the full 8 s of a peer that is not marked unreachable, and the failures took 8 + 15 s | No dial had failed or been answered, so none had started |
+| On the slowest servers, several joins ended together about 120 s after the start | The limit of an *overload*, which counts from the first recovery. A seed that is still starting causes one |
+
+The change above had exempted near sites from one of the two rules that pace handshakes. The other takes a queue of 1.5 s, or a batch interval of 3 s, on any one connection as an overload of the link to that site.
+A server without CPU time causes both, and a batch interval decays by only 1% a second during a heal. Near sites are now exempt from that rule too. A join also waits 50 s instead of 15 for a source whose dial has not failed.
+
+| Simulated | Before | After |
+|---|---|---|
+| `BusyPeerJoinTest`'s first version: six joins at a near site of 40, after one pause of a peer | 12.1 s | Under 2 s |
+| 375 servers in three sites, 7,588 joins, `--cpu-cost 40 --round-trip-error 12`: the last join (one run) | 75 s | 42 s |
+| Failed requests in that run | 118 | 72 |
+
+The earlier simulations missed it because `--cpu-cost 8` to 24 delays no ping by 1.5 s. The logged failures that remain all lack the named server's descriptor, because the seeds are starved. The real run had no such failure.
+Using TCP's own round trip for near sites was rejected: it needs a system call for each connection and sample, and a user-space tunnel inflates it too. So a thin link under 20 ms is no longer protected from handshakes.
+
 ## What limits a set-up on field links
 
 In that run of 100 servers, headers and acknowledgements were 52% of the fullest link, and packs with their duplicates 13%. Each of the 5,576 joins caused 47 announcements, 35 presence reports, 11 changes of a link's mode and 7 subscriptions,
