@@ -37,6 +37,7 @@ import org.dunmore.weft.federation.archive.ArchiveSettings;
 import org.dunmore.weft.federation.archive.Archives;
 import org.dunmore.weft.federation.ban.AdvanceBans;
 import org.dunmore.weft.federation.bundle.Bundles;
+import org.dunmore.weft.federation.bundle.HistoryMail;
 import org.dunmore.weft.federation.catchup.SourceStatus;
 import org.dunmore.weft.federation.compression.BatchingProtocol;
 import org.dunmore.weft.federation.erasure.Eraser;
@@ -129,6 +130,7 @@ public final class Node implements Protocol, RoomGateway {
     private final RoomRecovery recovery;
     private final ReceiptExchange receipts;
     private final Bundles bundles;
+    private final HistoryMail historyMail;
     private final LogHost logHost;
     private final ServerLog serverLog;
     private final Mailbox mailbox;
@@ -196,6 +198,8 @@ public final class Node implements Protocol, RoomGateway {
         logHost = new LogHost(context, peers::isStorageAvailable);
         serverLog = new ServerLog(context, peers, replicator, outbox, recovery);
         mailbox = new Mailbox(context, peers, serverLog, recovery);
+        historyMail = new HistoryMail(bundles, mailbox.getTopics());
+        invites.startMail(mailbox.getTopics(), historyMail::offerHistory);
         reports = new ReportExchange(context, peers);
         SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable, serverLog);
         RoomSweeper.startSweeping(context, peers::isStorageAvailable);
@@ -526,8 +530,18 @@ public final class Node implements Protocol, RoomGateway {
                         roomId,
                         userId,
                         invites.listSourceNames(userId, roomId),
-                        Stream.concat(invites.streamWithdrawingServers(userId, roomId), candidateServers.stream())
+                        Stream.of(
+                                        invites.streamWithdrawingServers(userId, roomId),
+                                        candidateServers.stream(),
+                                        bundles.listMemberNames(roomId).stream())
+                                .flatMap(names -> names)
                                 .toList())
+                .whenComplete((_, failure) -> {
+                    if (failure instanceof RemoteFailureException remote
+                            && remote.getReason() == RemoteFailureException.Reason.UNREACHABLE) {
+                        historyMail.requestHistory(roomId, userId);
+                    }
+                })
                 .thenCompose(_ -> eraser == null
                         ? CompletableFuture.completedFuture(null)
                         : eraser.fetchExpiry(roomId, peers.getConnections()))

@@ -28,6 +28,9 @@ public interface Protocol {
     /** The feature of a server that takes an unsettled {@link Message.ErasureReceipt} with a proof as a notice. */
     String PROOF_NOTICES_FEATURE = "proof-notices";
 
+    /** The feature of a server that takes invites and their rooms from the mailbox. */
+    String MAILED_INVITES_FEATURE = "mailed-invites";
+
     /** The optional features that this version names to its peers. */
     List<String> FEATURES = RoomVersionFeatures.listFeatures(
             MediaMessage.FEATURE,
@@ -38,6 +41,7 @@ public interface Protocol {
             MailboxMessage.HomeRequest.FEATURE,
             BatchCodec.FEATURE,
             IdShortener.FEATURE,
+            MAILED_INVITES_FEATURE,
             CiphertextCodec.FEATURE,
             LinkMessage.FEATURE,
             ReceiptMessage.FEATURE,

@@ -40,7 +40,7 @@ public enum Table {
     UNSCRUBBED_ERASURES(0x1E, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     ERASURE_CODES(0x1F, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
 
-    // State: 0x20-0x2B
+    // State: 0x20-0x2A
     STATE_EVENTS(0x20, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     STATE_DELTAS(0x21, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     LEVEL_TABLES(0x22, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
@@ -95,6 +95,8 @@ public enum Table {
     FIRST_DESCRIPTORS(0x4F, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
     MISSING_ROOM_VERSIONS(0xD1, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
     HOST_ADDRESSES(0xDF, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
+    /** What this server has queued in the mailbox of each invite and of the history for it. */
+    MAILED_INVITES(0x2B, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     BUNDLE_PULLS(0xC0, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     OUTBOUND_INVITES(0xC1, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),
     INVITE_INDEX(0xC2, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),

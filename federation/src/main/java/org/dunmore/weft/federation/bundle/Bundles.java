@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.bundle;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.Membership;
@@ -38,7 +39,7 @@ public final class Bundles {
     final ErasureReceipts erasureReceipts;
     final RoomRecovery recovery;
     final RecoveryRequests recoveryRequests;
-    private final Invites invites;
+    final Invites invites;
 
     public Bundles(
             NodeContext context,
@@ -111,7 +112,7 @@ public final class Bundles {
         }
     }
 
-    /** Imports the history that bundles brought for the invite of {@code userId}. Completes with whether the join needs no link. */
+    /** Imports the history that bundles or the mailbox brought for the invite of {@code userId}. Completes with whether the join needs no link. */
     public CompletableFuture<Boolean> prepareJoin(RoomId roomId, String userId) {
         return invites.findInviteId(userId, roomId)
                 .map(_ -> stagedRooms.importRoom(roomId))
@@ -119,7 +120,12 @@ public final class Bundles {
                 .thenApply(_ -> canJoinOffline(roomId, userId));
     }
 
-    /** Returns whether a bundle brought the history with a pending invite of {@code userId}, and no member is connected. */
+    /** Returns the servers that can serve the history of {@code roomId}, according to the camps that have mailed its invites. */
+    public List<String> listMemberNames(RoomId roomId) {
+        return stagedRooms.listMemberNames(roomId);
+    }
+
+    /** Returns whether a bundle or the mailbox brought the history with a pending invite of {@code userId}, and no member is connected. */
     private boolean canJoinOffline(RoomId roomId, String userId) {
         RoomReplica replica = replicator.findReplica(roomId);
         return replica != null

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.RoomId;
@@ -29,11 +30,11 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The packs that bundles brought for invited users. They stay encrypted and outside the rooms until a user accepts, and are
+ * The packs that bundles or a {@link HistoryMail} brought for invited users. They stay encrypted and outside the rooms until a user accepts, and are
  * deleted when the invites end.
  */
 public final class StagedRooms {
-    /** The key ends with a room and a writer, and the value is a {@link StagedRoom}. */
+    /** The key ends with a room, a writer and a {@link PartKey} if there is one. The value is a {@link StagedRoom}. */
     private static final int ROOM_ROW = 0;
 
     /** The key ends with the number of a {@link StagedRoom} and the index of the pack. */
@@ -42,15 +43,43 @@ public final class StagedRooms {
     /** The index of the pack row that says which of the room's messages have expired on the writer. */
     private static final int EXPIRY_INDEX = Integer.MAX_VALUE;
 
+    /** The index of the pack row with {@link HistoryPart#memberNames}. */
+    private static final int MEMBERS_INDEX = EXPIRY_INDEX - 1;
+
     private static final long SWEEP_DELAY_MILLIS = 1000;
 
+    /** Further parts of a writer are dropped. */
+    private static final int MAX_PART_BYTES_PER_WRITER = 4 << 20;
+
+    /** A shorter part counts as this long, which limits the number of rows. */
+    private static final int MIN_PART_BYTES = 1024;
+
+    private record PartKey(int startPosition, int byteCount) {}
+
     /** {@code cipherHeader} is that of the {@link BundleCipher} of the packs. */
-    private record StagedRoom(int number, String writerName, byte[] cipherHeader, Message.Heads heads) {
-        static StagedRoom decode(byte[] value) {
+    private record StagedRoom(
+            int number,
+            String writerName,
+            byte[] cipherHeader,
+            Message.Heads heads,
+            @Nullable PartKey part) {
+        static StagedRoom decode(byte[] key, byte[] value) {
             ByteReader in = new ByteReader(value);
-            return new StagedRoom(
-                    in.readVarint(), in.readTrustedString(), in.readBytes(BundleCipher.HEADER_BYTES), (Message.Heads)
-                            MessageCodec.decode(in.readBytes(in.getRemaining())));
+            StagedRoom room = new StagedRoom(
+                    in.readVarint(),
+                    in.readTrustedString(),
+                    in.readBytes(BundleCipher.HEADER_BYTES),
+                    (Message.Heads) MessageCodec.decode(in.readBytes(in.getRemaining())),
+                    null);
+            ByteReader suffix = new ByteReader(key, room.createKey().length, key.length);
+            return suffix.getRemaining() == 0
+                    ? room
+                    : new StagedRoom(
+                            room.number,
+                            room.writerName,
+                            room.cipherHeader,
+                            room.heads,
+                            new PartKey(suffix.readInt(), suffix.readInt()));
         }
 
         byte[] encode() {
@@ -63,7 +92,8 @@ public final class StagedRooms {
         }
 
         byte[] createKey() {
-            return startRoomKey(heads.roomId()).writeString(writerName).toByteArray();
+            ByteWriter key = startRoomKey(heads.roomId()).writeString(writerName);
+            return (part == null ? key : key.writeInt(part.startPosition).writeInt(part.byteCount)).toByteArray();
         }
 
         long countEvents() {
@@ -83,6 +113,7 @@ public final class StagedRooms {
     private final Supplier<Eraser> eraser;
     private final Alarm sweepAlarm;
     private final Map<RoomId, CompletableFuture<Void>> runningImports = new HashMap<>();
+    private final Map<String, Integer> partBytesByWriter = new HashMap<>();
     private int lastNumber;
 
     StagedRooms(
@@ -97,11 +128,10 @@ public final class StagedRooms {
         this.holdings = holdings;
         this.invites = invites;
         sweepAlarm = new Alarm(context.scheduler(), this::deleteUnneededRooms);
+        List<StagedRoom> rooms = listRooms(context.store(), Table.BUNDLE_ROOMS.createKey(ROOM_ROW));
+        rooms.forEach(room -> countPartBytes(room, 1));
         // The packs between those of the stored rooms are from interrupted imports.
-        for (int number : listRooms(context.store(), Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream()
-                .mapToInt(StagedRoom::number)
-                .sorted()
-                .toArray()) {
+        for (int number : rooms.stream().mapToInt(StagedRoom::number).sorted().toArray()) {
             deletePacks(context.store(), lastNumber + 1, number);
             lastNumber = number;
         }
@@ -118,8 +148,8 @@ public final class StagedRooms {
         deletePacks(target, number + 1, Integer.MAX_VALUE);
         for (StagedRoom room : listRooms(source, Table.BUNDLE_ROOMS.createKey(ROOM_ROW))) {
             byte[] known = target.get(room.createKey());
-            if (known == null || StagedRoom.decode(known).countEvents() < room.countEvents()) {
-                StagedRoom copy = new StagedRoom(++number, room.writerName, room.cipherHeader, room.heads);
+            if (known == null || StagedRoom.decode(room.createKey(), known).countEvents() < room.countEvents()) {
+                StagedRoom copy = new StagedRoom(++number, room.writerName, room.cipherHeader, room.heads, room.part);
                 source.scanPrefix(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number), (key, pack) -> {
                     target.put(Table.BUNDLE_ROOMS.createKey(PACK_ROW, copy.number, Table.getKeyPart(key, 2)), pack);
                     target.commitWritesIfLarge();
@@ -137,7 +167,42 @@ public final class StagedRooms {
     }
 
     PackWriter startRoom(String writerName, Message.Heads heads) {
-        return new PackWriter(writerName, heads);
+        return new PackWriter(writerName, heads, null);
+    }
+
+    void addPart(String writerName, HistoryPart part) {
+        ByteWriter prefix = startRoomKey(part.roomId()).writeString(writerName);
+        listRooms(
+                        context.store(),
+                        (part.startPosition() == 0 ? prefix : prefix.writeInt(part.startPosition())).toByteArray())
+                .stream()
+                .filter(room -> room.part != null)
+                .forEach(this::deleteRoom);
+        int byteCount = Math.max(MIN_PART_BYTES, part.encodedPack().length + part.expiry().length);
+        if (partBytesByWriter.getOrDefault(writerName, 0) + byteCount > MAX_PART_BYTES_PER_WRITER) {
+            return;
+        }
+        PackWriter writer = new PackWriter(
+                writerName, new Message.Heads(part.roomId(), List.of()), new PartKey(part.startPosition(), byteCount));
+        if (part.encodedPack().length > 0) {
+            writer.addPack(part.encodedPack());
+        }
+        writer.storeExpiry(part.expiry());
+        context.store()
+                .put(
+                        Table.BUNDLE_ROOMS.createKey(PACK_ROW, writer.room.number, MEMBERS_INDEX),
+                        part.writeNames(new ByteWriter()).toByteArray());
+        writer.finishRoom(true);
+    }
+
+    /** Returns the servers at larger sites that the parts of {@code roomId} name. */
+    List<String> listMemberNames(RoomId roomId) {
+        return listRooms(context.store(), startRoomKey(roomId).toByteArray()).stream()
+                .flatMap(room -> Stream.ofNullable(
+                        context.store().get(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, MEMBERS_INDEX))))
+                .flatMap(value -> HistoryPart.readNames(new ByteReader(value)).stream())
+                .distinct()
+                .toList();
     }
 
     /** Imports and deletes the packs of {@code roomId} from all writers, in slices. It never fails. */
@@ -152,7 +217,12 @@ public final class StagedRooms {
     }
 
     private void importNextWriter(RoomId roomId) {
-        List<StagedRoom> rooms = listRooms(context.store(), startRoomKey(roomId).toByteArray());
+        // A part without a pack only names members, which a repeated join needs too.
+        List<StagedRoom> rooms = listRooms(context.store(), startRoomKey(roomId).toByteArray()).stream()
+                .filter(room -> room.part == null
+                        || context.store().get(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, 0)) != null)
+                .limit(1)
+                .toList();
         if (rooms.isEmpty()) {
             requireNonNull(runningImports.remove(roomId)).complete(null);
         } else {
@@ -175,8 +245,15 @@ public final class StagedRooms {
     private void deleteRoom(StagedRoom room) {
         if (Arrays.equals(context.store().get(room.createKey()), room.encode())) {
             context.store().delete(room.createKey());
+            countPartBytes(room, -1);
         }
         deletePacks(context.store(), room.number, room.number + 1);
+    }
+
+    private void countPartBytes(StagedRoom room, int sign) {
+        if (room.part != null) {
+            partBytesByWriter.merge(room.writerName, sign * room.part.byteCount, Integer::sum);
+        }
     }
 
     private static void deletePacks(KeyValueStore store, int startNumber, int endNumber) {
@@ -189,7 +266,7 @@ public final class StagedRooms {
 
     private static List<StagedRoom> listRooms(KeyValueStore store, byte[] prefix) {
         List<StagedRoom> rooms = new ArrayList<>();
-        store.scanPrefix(prefix, (_, value) -> rooms.add(StagedRoom.decode(value)));
+        store.scanPrefix(prefix, (key, value) -> rooms.add(StagedRoom.decode(key, value)));
         return rooms;
     }
 
@@ -200,15 +277,15 @@ public final class StagedRooms {
                 .writeBytes(roomId.createEventId().toBytes());
     }
 
-    /** Stores the packs of one room of a bundle. */
+    /** Stores the packs of one room of a bundle, or of one part. */
     final class PackWriter {
         private final BundleCipher cipher =
                 BundleCipher.createForWriting(context.identity().certificate().key());
         private final StagedRoom room;
         private int packCount;
 
-        private PackWriter(String writerName, Message.Heads heads) {
-            room = new StagedRoom(++lastNumber, writerName, cipher.getHeader(), heads);
+        private PackWriter(String writerName, Message.Heads heads, @Nullable PartKey part) {
+            room = new StagedRoom(++lastNumber, writerName, cipher.getHeader(), heads, part);
         }
 
         void addPack(byte[] pack) {
@@ -223,7 +300,7 @@ public final class StagedRooms {
         /** Replaces the packs of the writer's earlier bundle, unless this one is truncated or older. */
         void finishRoom(boolean isComplete) {
             byte[] value = context.store().get(room.createKey());
-            StagedRoom former = value == null ? null : StagedRoom.decode(value);
+            StagedRoom former = value == null ? null : StagedRoom.decode(room.createKey(), value);
             if (!isComplete || (former != null && former.countEvents() > room.countEvents())) {
                 deleteRoom(room);
                 return;
@@ -232,6 +309,7 @@ public final class StagedRooms {
                 deleteRoom(former);
             }
             context.store().put(room.createKey(), room.encode());
+            countPartBytes(room, 1);
             scheduleSweep();
         }
     }

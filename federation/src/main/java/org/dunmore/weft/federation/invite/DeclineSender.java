@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.event.Decline;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
@@ -16,11 +17,17 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.InviteReceipt;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the decline of an invite to each server that reports it as pending. */
 final class DeclineSender {
     /** The interval between the sources of one invite, in which the first one's event usually reaches the others. */
     private static final long SOURCE_INTERVAL_MILLIS = 3000;
+
+    private static final long MAIL_RETRY_MILLIS = 10_000;
+
+    /** A source that cannot write the event drops a mailed decline. */
+    private static final long MAIL_REPEAT_MILLIS = 86_400_000;
 
     private record Key(String serverName, EventId inviteId) {}
 
@@ -29,14 +36,18 @@ final class DeclineSender {
     private final RequestedWithdrawals withdrawals;
     private final ReportTable table;
     private final OwnDeclines declines;
+    private final Predicate<StoredReport> mailer;
     private final Map<Key, DeclineDelivery> deliveries = new HashMap<>();
 
+    /** {@code mailer} returns whether it has queued the decline for a report in the mailbox. */
     DeclineSender(
             NodeContext context,
             Outbox outbox,
             RequestedWithdrawals withdrawals,
             ReportTable table,
-            OwnDeclines declines) {
+            OwnDeclines declines,
+            Predicate<StoredReport> mailer) {
+        this.mailer = mailer;
         this.context = context;
         this.outbox = outbox;
         this.withdrawals = withdrawals;
@@ -64,6 +75,20 @@ final class DeclineSender {
         return listDeclinedReports(sourceName).stream().map(this::createMessage).toList();
     }
 
+    /** Returns null if {@code report} needs no decline. */
+    @Nullable
+    Message findMessage(StoredReport report) {
+        return report.isPending() && isDeclined(report) ? createMessage(report) : null;
+    }
+
+    private void scheduleMail(DeclineDelivery delivery, long delayMillis) {
+        context.scheduler().scheduleAction(context.scheduler().getNow() + delayMillis, () -> {
+            if (delivery.equals(deliveries.get(delivery.key))) {
+                scheduleMail(delivery, mailer.test(delivery.report) ? MAIL_REPEAT_MILLIS : MAIL_RETRY_MILLIS);
+            }
+        });
+    }
+
     private void startDelivery(DeclineDelivery delivery) {
         long earlierCount = table.listReports(delivery.report.getUserId(), delivery.report.getRoomId()).stream()
                 .map(report -> new Key(report.sourceName(), delivery.key.inviteId))
@@ -74,6 +99,7 @@ final class DeclineSender {
         context.scheduler().scheduleAction(context.scheduler().getNow() + earlierCount * SOURCE_INTERVAL_MILLIS, () -> {
             if (delivery.equals(deliveries.get(delivery.key))) {
                 outbox.addDelivery(delivery, Delivery.Priority.URGENT);
+                scheduleMail(delivery, InviteMail.DELAY_MILLIS);
             }
         });
     }

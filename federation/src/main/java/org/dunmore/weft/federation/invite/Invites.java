@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -24,7 +25,9 @@ import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.gateway.Outbox;
+import org.dunmore.weft.federation.mailbox.PayloadTopics;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.pull.Pulls;
@@ -35,6 +38,7 @@ import org.dunmore.weft.federation.wire.Message.InviteReceipt;
 import org.dunmore.weft.federation.wire.Message.InviteReport;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
 import org.dunmore.weft.federation.wire.Message.PullSubject;
+import org.jspecify.annotations.Nullable;
 
 /** The invites and declines that pass between this server and others outside a room's links (docs/spec/invites.md). */
 public final class Invites {
@@ -59,9 +63,12 @@ public final class Invites {
     private final InviteSelector selector;
     private final List<Consumer<String>> listeners = new ArrayList<>();
     private final Map<String, Long> recheckMillisByServer = new HashMap<>();
+    private final Directory directory;
+    private @Nullable InviteMail mail;
 
     public Invites(NodeContext context, PeerManager peers, Outbox outbox, Pulls exchange, RoomGateway gateway) {
         this.context = context;
+        directory = peers.getDirectory();
         outbound = new OutboundTable(context.store());
         reports = new ReportTable(context.store());
         declines = new OwnDeclines(context.store());
@@ -70,7 +77,7 @@ public final class Invites {
         builder = new ReportBuilder(context);
         sender = new ReportSender(context, peers, outbox, outbound, builder);
         publisher = new DeclinePublisher(context, peers, gateway, declines);
-        indexer = new InviteIndexer(context, outbound, gateway.getRecovery(), publisher, sender::handleChange);
+        indexer = new InviteIndexer(context, outbound, gateway.getRecovery(), publisher, this::handleQueued);
         responder = new InviteResponder(outbound, builder, sender);
         selector = new InviteSelector(context, reports, declines);
         inbox = new InviteInbox(context, reports, selector, this::handleReportsChanged);
@@ -84,7 +91,8 @@ public final class Invites {
                 responder,
                 () -> gateway.getRecovery().isReady(null) && indexer.hasIndexedStoredRooms());
         withdrawals = new RequestedWithdrawals(context, gateway, peers::isStorageAvailable);
-        declineSender = new DeclineSender(context, outbox, withdrawals, reports, declines);
+        declineSender = new DeclineSender(
+                context, outbox, withdrawals, reports, declines, report -> mail != null && mail.tryMailDecline(report));
 
         indexer.startIndexing();
         context.rooms().addDeletionListener(inbox::recordEndedInvites);
@@ -101,6 +109,11 @@ public final class Invites {
         return ReportTable.scanReports(store, StoredReport::decode).stream()
                 .map(ReportTable.UnreadableRow::formatDescription)
                 .toList();
+    }
+
+    /** Starts the {@link InviteMail}. Call it once, before the first poll. */
+    public void startMail(PayloadTopics mailbox, BiConsumer<Room, String> historyOfferer) {
+        mail = new InviteMail(context, directory, mailbox, this, historyOfferer);
     }
 
     public InviteBundles getBundles() {
@@ -213,6 +226,9 @@ public final class Invites {
 
     public void handlePeerChanged(Peer peer) {
         sender.handlePeerChanged(peer);
+        if (mail != null) {
+            mail.handlePeerChanged(peer);
+        }
     }
 
     public void handleMessage(Connection connection, Message.InviteMessage message) {
@@ -229,6 +245,13 @@ public final class Invites {
                                 receiptSender.accept(isSettled ? InviteStatus.WITHDRAWN : InviteStatus.INBOX_FULL));
             }
             default -> receiptSender.accept(legacyInbox.applyMessage(peerName, message, false));
+        }
+    }
+
+    private void handleQueued(OutboundInvite invite) {
+        sender.handleChange(invite);
+        if (mail != null) {
+            mail.handleChange(invite);
         }
     }
 

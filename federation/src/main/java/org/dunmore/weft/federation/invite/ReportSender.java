@@ -67,6 +67,10 @@ final class ReportSender {
         }
     }
 
+    boolean hasDeliveries(String serverName) {
+        return !windows.getOrDefault(serverName, Map.of()).isEmpty();
+    }
+
     /** Takes note that the stored {@code invite} has changed. */
     void handleChange(OutboundInvite invite) {
         ReportDelivery delivery =

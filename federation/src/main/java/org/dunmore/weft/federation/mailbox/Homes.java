@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The connections to <em>homes</em>, which hold a camp's batches while one end is offline (docs/spec/mailbox.md#homes). */
 final class Homes {
-    private static final int HOME_COUNT = 2;
+    static final int HOME_COUNT = 2;
     private static final long RENEW_INTERVAL_MILLIS = 1000;
 
     /** Below the least time after which a connection is closed as unused. */
@@ -93,6 +93,11 @@ final class Homes {
                 .map(connection -> connection.getPeer().getName())
                 .sorted()
                 .toList();
+    }
+
+    /** Returns none unless this server is a camp. */
+    List<Peer> listOwnCandidates() {
+        return ranking.listOwnCandidates();
     }
 
     /** Returns the connected homes of this camp, and dials the others. */

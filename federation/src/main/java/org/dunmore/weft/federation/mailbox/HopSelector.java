@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
@@ -102,7 +103,11 @@ final class HopSelector {
                     isOwn || !destination.isShared() ? DialPriority.REQUIRED : DialPriority.LAZY);
         }
         if (direct != null && sendsDirectly) {
-            return List.of(direct);
+            // The connection of a camp that has gone offline can stay open until its first batch times out.
+            return isOwn || !destination.isOverdue() || !queue.mayUseHomes()
+                    ? List.of(direct)
+                    : Stream.concat(Stream.of(direct), selectHomes(false, destination, now).stream())
+                            .toList();
         }
         boolean isStalled = destination.isUnreachable() || now - lastProgressMillis >= STALL_MILLIS;
         Set<Connection> hops = new LinkedHashSet<>();

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -32,6 +33,8 @@ public final class Mailbox implements MailboxGateway {
     private final MailboxContext context;
     private final Homes homes;
     private final RecordRequests requests;
+    private final HomeRecords homeRecords;
+    private final PayloadTopics topics;
     private final RecordResponder responder;
     private final RecordGossip gossip;
     private final RecordPuller sitePuller;
@@ -53,14 +56,17 @@ public final class Mailbox implements MailboxGateway {
                 new RecordStore(node.store(), signatures, node.scheduler()),
                 serverLog,
                 () -> requireNonNull(handler),
-                this::getHomes);
+                this::getHomes,
+                this::getTopics);
         homes = new Homes(context);
         requests = new RecordRequests(context);
+        homeRecords = new HomeRecords(context, requests);
         responder = new RecordResponder(context);
         gossip = new RecordGossip(context);
         sitePuller = new RecordPuller(context, requests);
         sharedPuller = new RecordPuller(context, requests);
         outboundQueues = new OutboundQueues(context);
+        topics = new PayloadTopics(context, outboundQueues);
         forwardedQueues = new ForwardedQueues(context);
         inbox = new BatchInbox(context);
         publisher = new RecordPublisher(context, recovery, outboundQueues);
@@ -75,6 +81,7 @@ public final class Mailbox implements MailboxGateway {
         forwardedQueues.loadQueues();
         streamQueues().forEach(BatchQueue::wakeQueue);
         publisher.startPublishing();
+        topics.startTopics();
         homes.wakeHomes();
         scheduleSweep(new ArrayDeque<>());
     }
@@ -143,11 +150,14 @@ public final class Mailbox implements MailboxGateway {
 
     @Override
     public CompletableFuture<MailboxGateway.Availability> fetchRecords(String serverName, Collection<String> userIds) {
-        return requests.fetchRecords(
-                serverName,
-                userIds.stream().flatMap(DeviceRecord::streamIds).toList(),
-                !userIds.stream()
-                        .allMatch(userId -> hasRecord(userId) || getFreshness(userId) != Freshness.UNCONFIRMED));
+        List<Long> recordIds = userIds.stream().flatMap(DeviceRecord::streamIds).toList();
+        BooleanSupplier isAnswerable = () ->
+                userIds.stream().allMatch(userId -> hasRecord(userId) || getFreshness(userId) != Freshness.UNCONFIRMED);
+        CompletableFuture<Void> homeAnswers = homeRecords.fetchRecords(serverName, recordIds, isAnswerable);
+        return requests.fetchRecords(serverName, recordIds, !isAnswerable.getAsBoolean())
+                .thenCompose(availability -> availability == Availability.UNREACHABLE
+                        ? homeAnswers.thenApply(_ -> availability)
+                        : CompletableFuture.completedFuture(availability));
     }
 
     @Override
@@ -176,6 +186,10 @@ public final class Mailbox implements MailboxGateway {
         return inbox.hasNumber(origin, payloadId);
     }
 
+    public PayloadTopics getTopics() {
+        return topics;
+    }
+
     public MailboxExport startExport(ServerCertificate recipient) {
         return new MailboxExport(context, responder, streamQueues(), recipient);
     }
@@ -197,6 +211,8 @@ public final class Mailbox implements MailboxGateway {
             receiver.handleHello(connection);
         }
         homes.handleHello(connection);
+        topics.handleHello(connection);
+        homeRecords.handleHello();
         streamQueues()
                 .filter(queue -> queue.isPending() && queue.mayUsePeer(connection.getPeer()))
                 .forEach(BatchQueue::wakeQueue);

@@ -16,7 +16,8 @@ record MailboxContext(
         RecordStore records,
         ServerLogGate serverLog,
         Supplier<MailboxHandler> handlerSupplier,
-        Supplier<Homes> homesSupplier) {
+        Supplier<Homes> homesSupplier,
+        Supplier<PayloadTopics> topicsSupplier) {
     /** A shorter payload counts as this long in each quota, which limits the number of rows. */
     static final int MIN_PAYLOAD_BYTES = 1024;
 
@@ -30,6 +31,10 @@ record MailboxContext(
 
     Homes getHomes() {
         return homesSupplier.get();
+    }
+
+    PayloadTopics getTopics() {
+        return topicsSupplier.get();
     }
 
     Scheduler getScheduler() {

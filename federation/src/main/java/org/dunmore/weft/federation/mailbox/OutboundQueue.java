@@ -197,7 +197,11 @@ final class OutboundQueue extends BatchQueue {
                         key.payloadId(),
                         receipt == null ? 0 : receipt.position(),
                         (long) context.node().identity().certificate().generation() + recipient.generation())
-                .sealPayload(context, recipient.key(), requireNonNull(payloads.findRow(key.encodeKey())));
+                .sealPayload(
+                        context,
+                        recipient.key(),
+                        Payloads.expandPayload(
+                                context, queueId.destination(), requireNonNull(payloads.findRow(key.encodeKey()))));
     }
 
     /** The result changes when the destination has lost data, or the copies on other servers are for a replaced key. */

@@ -2,13 +2,16 @@ package org.dunmore.weft.federation.mailbox;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.serverlog.SerialNumbers;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.jspecify.annotations.Nullable;
@@ -201,7 +204,21 @@ final class RecordPublisher {
                 owner,
                 MailboxContext.countBytes(record.signedBytes()),
                 context.getScheduler().getNow());
-        queueRecord(record, recipients);
+        Set<String> allRecipients = new LinkedHashSet<>(recipients);
+        if (record.isOfUser() && record.isListed()) {
+            allRecipients.addAll(listDistantHomes());
+        }
+        queueRecord(record, allRecipients);
+    }
+
+    /** Gossip takes no record from a metered camp, and may take none in a short contact. The homes pass it on. */
+    private List<String> listDistantHomes() {
+        return context.getHomes().listOwnCandidates().stream()
+                .sorted(Comparator.comparing(peer -> !peer.isConnected()))
+                .limit(Homes.HOME_COUNT)
+                .filter(peer -> peer.isOverWan() || context.node().settings().metered())
+                .map(Peer::getName)
+                .toList();
     }
 
     void queueRecord(DeviceRecord record, Collection<String> recipients) {

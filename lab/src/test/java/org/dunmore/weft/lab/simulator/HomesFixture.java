@@ -19,6 +19,7 @@ final class HomesFixture {
     final int[] sentBatchCounts;
 
     final int[] receivedBatchCounts;
+    final long[] receivedBatchBytes;
 
     /** Starts with all camps offline. {@code configurer} runs for each server before its start. */
     HomesFixture(long seed, int hubSize, int campCount, Consumer<SimulatedServer> configurer) {
@@ -38,10 +39,12 @@ final class HomesFixture {
         simulation.runFor(60_000);
         sentBatchCounts = new int[hubSize + campCount];
         receivedBatchCounts = new int[hubSize + campCount];
+        receivedBatchBytes = new long[hubSize + campCount];
         simulation.addFrameListener((source, target, frame) -> {
             if (MessageCodec.decode(frame) instanceof Message.Mailbox(MailboxMessage.SignedBatch _)) {
                 sentBatchCounts[source.getIndex()]++;
                 receivedBatchCounts[target.getIndex()]++;
+                receivedBatchBytes[target.getIndex()] += frame.length;
             }
         });
         camps.forEach(simulation.getNetwork()::isolateServer);

@@ -26,7 +26,18 @@ class HomesTest {
         METERED,
         BEHIND_NAT,
         /** Nothing but the seeds tells the hub from the camps. */
-        ONE_UNLABELED_HUB
+        ONE_UNLABELED_HUB;
+
+        Consumer<SimulatedServer> createConfigurer(int hubSize) {
+            return server -> {
+                boolean isCamp = server.getIndex() >= hubSize;
+                server.setMetered(isCamp && this == METERED);
+                server.setBehindNat(isCamp && this == BEHIND_NAT);
+                if (this == ONE_UNLABELED_HUB) {
+                    server.setSite("");
+                }
+            };
+        }
     }
 
     private final Set<String> hostileNames = new HashSet<>();
@@ -39,14 +50,7 @@ class HomesTest {
     @EnumSource
     void eachBatchCrossesBothLinksOnceInAlternatingContacts(Federation federation) {
         int hubSize = federation == Federation.ONE_UNLABELED_HUB ? 1 : HUB_SIZE;
-        startFederation(hubSize, server -> {
-            boolean isCamp = server.getIndex() >= hubSize;
-            server.setMetered(isCamp && federation == Federation.METERED);
-            server.setBehindNat(isCamp && federation == Federation.BEHIND_NAT);
-            if (federation == Federation.ONE_UNLABELED_HUB) {
-                server.setSite("");
-            }
-        });
+        startFederation(hubSize, federation.createConfigurer(hubSize));
         sendMessages(10);
 
         homes.runContact(origin, CONTACT_MILLIS);
