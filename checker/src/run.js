@@ -104,7 +104,7 @@ export class Run {
     for (const { step, start_ms: stepStartMs, end_ms: stepEndMs } of steps) {
       const startMs = stepStartMs - this.clockErrorMs;
       const endMs = stepEndMs + this.clockErrorMs;
-      if (["cut", "block"].includes(step.do)) this.splits.push({ startMs, endMs: Infinity });
+      if (["cut", "block", "await_delivery"].includes(step.do)) this.splits.push({ startMs, endMs: Infinity });
       if (step.do === "heal") for (const split of this.splits) split.endMs = Math.min(split.endMs, endMs);
       if (step.do === "await_convergence") this.awaits.push({ startMs, endMs });
       for (const index of step.servers === undefined ? [] : parseIndexRanges(step.servers)) {

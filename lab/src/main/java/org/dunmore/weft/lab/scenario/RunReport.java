@@ -26,6 +26,7 @@ final class RunReport {
 
     private final RunContext context;
     private final List<AwaitReport> awaits = new ArrayList<>();
+    private final List<JsonNode> deliveries = new ArrayList<>();
     private final List<JsonNode> idleWaits = new ArrayList<>();
     private final List<JsonNode> violations = new ArrayList<>();
     private final List<Map<LatencyRecorder.Metric, Histogram>> stepLatencies = new ArrayList<>();
@@ -41,6 +42,10 @@ final class RunReport {
 
     void addAwait(AwaitReport await) {
         awaits.add(await);
+    }
+
+    void addDelivery(JsonNode figures) {
+        deliveries.add(figures);
     }
 
     /** Adds the federation traffic of each honest, running server during a wait without load. */
@@ -105,6 +110,7 @@ final class RunReport {
                                         .orElseThrow()
                                 / 1e3);
         json.putArray("idle_waits").addAll(idleWaits);
+        json.putArray("deliveries").addAll(deliveries);
         json.putArray("awaits").addAll(awaitReports);
         return json;
     }

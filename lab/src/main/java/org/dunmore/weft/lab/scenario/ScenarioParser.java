@@ -52,7 +52,8 @@ final class ScenarioParser {
                             "uplink",
                             "interrupt",
                             "fill",
-                            "await_convergence"),
+                            "await_convergence",
+                            "await_delivery"),
                     listNames(Step.Action.values()).stream())
             .toList();
 
@@ -315,6 +316,8 @@ final class ScenarioParser {
                 new Step.AwaitConvergence(step.checkFields("do", "timeout_s")
                         .getField("timeout_s")
                         .getDouble(0.001, MAX_SECONDS));
+            case "await_delivery" ->
+                readAwaitDelivery(step.checkFields("do", "groups", "contact_s", "pause_s", "max_contacts"));
             case "kill" -> readServerFault(Step.Action.KILL, step.checkFields("do", "servers", "power_loss"));
             default ->
                 readServerFault(Step.Action.valueOf(name.toUpperCase(Locale.ROOT)), step.checkFields("do", "servers"));
@@ -322,11 +325,22 @@ final class ScenarioParser {
     }
 
     private Step readCut(JsonField step) {
+        return new Step.Cut(readGroups(step), step.getField("one_way").getBoolean(false));
+    }
+
+    private Step readAwaitDelivery(JsonField step) {
+        return new Step.AwaitDelivery(
+                readGroups(step),
+                step.getField("contact_s").getDouble(0.001, MAX_SECONDS),
+                step.getField("pause_s").getDouble(0, MAX_SECONDS),
+                step.getField("max_contacts").getInt(1, MAX_COUNT));
+    }
+
+    private List<Set<Integer>> readGroups(JsonField step) {
         Set<Integer> assignedServers = new HashSet<>();
-        List<Set<Integer>> groups = step.getField("groups").listElements(2, MAX_COUNT).stream()
+        return step.getField("groups").listElements(2, MAX_COUNT).stream()
                 .map(group -> readDisjoint(group, assignedServers))
                 .toList();
-        return new Step.Cut(groups, step.getField("one_way").getBoolean(false));
     }
 
     private static Step readInterrupt(JsonField step) {

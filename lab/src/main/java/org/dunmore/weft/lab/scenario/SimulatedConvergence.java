@@ -10,6 +10,7 @@ import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.lab.load.Population;
+import org.dunmore.weft.lab.load.Topology;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
 
@@ -58,9 +59,13 @@ final class SimulatedConvergence {
 
     /** Limits the expectations to the groups of the present topology. */
     void updateGroups() {
+        updateGroups(traffic.getTopology());
+    }
+
+    void updateGroups(Topology topology) {
         expectations.clear();
         for (Population.Room room : rooms) {
-            for (List<Integer> group : traffic.getTopology().findGroups(room.servers())) {
+            for (List<Integer> group : topology.findGroups(room.servers())) {
                 List<ChainEnd> chainEnds = chainEndsByRoom.get(room.index()).stream()
                         .filter(chainEnd -> group.contains(chainEnd.server))
                         .toList();
@@ -81,6 +86,12 @@ final class SimulatedConvergence {
             smallRoomsSeconds = filledClasses.contains(expectation.room.className()) ? smallRoomsSeconds : seconds;
         }
         expectations.removeIf(this::isMet);
+    }
+
+    int countIncompleteServers() {
+        expectations.removeIf(this::isMet);
+        return (int)
+                expectations.stream().mapToInt(Expectation::server).distinct().count();
     }
 
     boolean isConverged() {

@@ -208,13 +208,7 @@ final class SimulatedRun {
                 traffic.setLoad(load.rate() * options.scale);
             }
             case Step.Wait wait -> runWait(Math.round(wait.seconds() * 1000));
-            case Step.Cut cut -> {
-                cutGroups = cut.groups();
-                network.healNetwork();
-                dropFlows(blockedFlows);
-                dropFlows(Flow.listBetween(cut.groups(), cut.oneWay()));
-                changeTopology(traffic.getTopology().withCut(cut.groups()), true);
-            }
+            case Step.Cut cut -> cutNetwork(cut);
             case Step.Block block ->
                 block.pairs().forEach(pair -> blockFlow(new Flow(pair.getFirst(), pair.getLast())));
             case Step.Heal _ -> {
@@ -237,9 +231,51 @@ final class SimulatedRun {
             }
             case Step.ServerFault fault -> applyFault(fault);
             case Step.AwaitConvergence await -> awaitConvergence(index, Math.round(await.timeoutSeconds() * 1000));
+            case Step.AwaitDelivery await -> awaitDelivery(index, await);
         }
         if (step.restartsClock()) {
             convergence = new SimulatedConvergence(simulation, traffic, scenario);
+        }
+    }
+
+    private void cutNetwork(Step.Cut cut) {
+        cutGroups = cut.groups();
+        network.healNetwork();
+        dropFlows(blockedFlows);
+        dropFlows(Flow.listBetween(cut.groups(), cut.oneWay()));
+        changeTopology(traffic.getTopology().withCut(cut.groups()), true);
+    }
+
+    private void awaitDelivery(int index, Step.AwaitDelivery step) {
+        convergence = null;
+        SimulatedConvergence awaited = new SimulatedConvergence(simulation, traffic, scenario);
+        awaited.updateGroups(traffic.getTopology().withoutDrops());
+        ArrayNode sentBytes = JsonMapper.shared().createArrayNode();
+        ContactRotation.Driver<RuntimeException> driver = new ContactRotation.Driver<>() {
+            @Override
+            public void applyCut(Step.Cut cut) {
+                cutNetwork(cut);
+            }
+
+            @Override
+            public void waitSeconds(double seconds) {
+                simulation.runFor(Math.round(seconds * 1000));
+            }
+
+            @Override
+            public int awaitServers(double seconds) {
+                List<SimulatedServer> group = simulation.selectServers(
+                        step.groups().get(sentBytes.size() % step.groups().size()));
+                long startBytes = network.countBytes(group, simulation.getServers());
+                waitSeconds(seconds);
+                sentBytes.add((network.countBytes(group, simulation.getServers()) - startBytes) / group.size());
+                return awaited.countIncompleteServers();
+            }
+        };
+        ContactRotation.Result result = ContactRotation.runContacts(scenario, index, step, driver);
+        report.withArrayProperty("deliveries").add(result.figures().set("mean_sent_bytes", sentBytes));
+        if (result.failure() != null) {
+            throw new AssertionError("step " + index + " timed out: " + result.failure());
         }
     }
 

@@ -29,10 +29,15 @@ sealed interface Step {
 
     record AwaitConvergence(double timeoutSeconds) implements Step {}
 
+    /** Each of {@code groups} in turn reaches the servers that are in none, after a pause in which all are offline. */
+    record AwaitDelivery(List<Set<Integer>> groups, double contactSeconds, double pauseSeconds, int maxContactCount)
+            implements Step {}
+
     /** Returns whether this step restarts the clock of the next await. */
     default boolean restartsClock() {
         return this instanceof Cut
                 || this instanceof Heal
+                || this instanceof AwaitDelivery
                 || (this instanceof ServerFault fault
                         && (fault.action == Action.START || fault.action == Action.RESUME));
     }
