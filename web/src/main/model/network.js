@@ -19,6 +19,7 @@ const MAX_HOLDERS_INTERVAL_MILLIS = 10_000;
  * @property {boolean} recovering
  * @property {{server: string, since_ts: number, invited?: boolean}[]} unreachable
  * @property {{user_id: string, sender: string | null, state: string}[]} [undelivered_invites]
+ * @property {{state: string, first_index: number, last_index: number}[]} [delivery] of this server's events through homes
  */
 
 /** @typedef {{serverSetId: string, countsByEventId: Record<string, number | undefined>}} HolderSnapshot */
@@ -72,6 +73,17 @@ export class RoomNetwork {
     };
   }
 
+  /**
+   * Returns `waiting`, `at_home` or `delivered` if a message of the user travels through homes.
+   * @param {MatrixEvent} event
+   */
+  findDeliveryState(event) {
+    const index = getArrivalIndex(event);
+    // The arrival indexes of a stale window may predate a restore of the server.
+    const ranges = this.#room.timeline.isCurrent() ? this.status?.delivery : undefined;
+    return ranges?.find((range) => range.first_index <= index && index <= range.last_index)?.state;
+  }
+
   /** @returns {HolderSnapshot} by event ID, because a restore of the server reuses arrival indexes */
   createSnapshot() {
     const events = this.#room.timeline.events.filter(isOwnMessage);
@@ -85,6 +97,7 @@ export class RoomNetwork {
     this.#statusTask.startIfDue(() => this.#loadStatus());
     const event = this.#room.timeline.events.findLast(isOwnMessage);
     if (!event || !this.status || this.getHolders(event).holderCount >= this.status.server_count) return;
+    if (this.findDeliveryState(event) === "delivered") return;
     if (getArrivalIndex(event) !== this.#polledIndex) {
       this.#polledIndex = getArrivalIndex(event);
       this.#resetHoldersInterval();

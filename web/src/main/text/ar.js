@@ -112,6 +112,8 @@ export const ARABIC = {
   confirmRemove: "هل تريد إزالة رسالة {user} هذه من {room}؟ قد يحتفظ من لم يعد في الغرفة بنسخته.",
   confirmRemoveEdit:
     "هل تريد التراجع عن هذا التعديل من {user} في {room}؟ تبقى الرسالة بنصها الآخر. لإزالتها كلها أزل الرسالة نفسها.",
+  delivered: "تم التسليم",
+  leftAtHub: "تم الحفظ؛ أُودعت في المركز",
   heldByAll: "تم الحفظ؛ لدى كل الخوادم ({count})",
   heldBySome: "تم الحفظ؛ لدى {holders} من أصل {count} من الخوادم",
   heldByAtLeast: "تم الحفظ؛ لدى {holders} على الأقل من أصل {count} من الخوادم",
@@ -212,6 +214,7 @@ export const ARABIC = {
   labelInvited: "مدعو",
   inviteSending: "لم تُسلَّم الدعوة بعد",
   inviteUnreachable: "لم تُسلَّم الدعوة بعد: يتعذر الوصول إلى خادمه",
+  inviteAtHub: "أُودعت الدعوة في المركز إلى أن يتصل خادمه",
   inviteUnknownServer: "لم تُسلَّم الدعوة: لا يُعرف خادم بهذا الاسم",
   inviteUnknownUser: "لا يوجد هذا الحساب على خادمه",
   inviteDropped: "أسقط خادمه الدعوة: أعد إرسالها",

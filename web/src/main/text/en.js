@@ -113,6 +113,8 @@ export const ENGLISH = {
   confirmRemove: "Remove this message by {user} from {room}? People who are no longer in the room may keep their copy.",
   confirmRemoveEdit:
     "Undo this edit by {user} in {room}? The message stays, with its other text. To remove all of it, remove the message itself.",
+  delivered: "Delivered",
+  leftAtHub: "Saved; left at the hub",
   heldByAll: "Saved; held by all {count} servers",
   heldBySome: "Saved; held by {holders} of {count} servers",
   heldByAtLeast: "Saved; held by at least {holders} of {count} servers",
@@ -209,6 +211,7 @@ export const ENGLISH = {
   labelInvited: "invited",
   inviteSending: "not delivered yet",
   inviteUnreachable: "not delivered yet: their server is unreachable",
+  inviteAtHub: "left at the hub until their server connects",
   inviteUnknownServer: "not delivered: no server of this name is known",
   inviteUnknownUser: "their server has no such account",
   inviteDropped: "their server dropped the invite: invite again",

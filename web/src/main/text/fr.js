@@ -121,6 +121,8 @@ export const FRENCH = {
     "Supprimer ce message de {user} dans {room} ? Les personnes qui ne sont plus dans le salon peuvent en garder une copie.",
   confirmRemoveEdit:
     "Annuler cette modification de {user} dans {room} ? Le message reste, avec son autre texte. Pour tout supprimer, supprimez le message lui-même.",
+  delivered: "Livré",
+  leftAtHub: "Enregistré ; déposé au hub",
   heldByAll: "Enregistré ; présent sur les {count} serveurs",
   heldBySome: "Enregistré ; présent sur {holders} des {count} serveurs",
   heldByAtLeast: "Enregistré ; présent sur au moins {holders} des {count} serveurs",
@@ -223,6 +225,7 @@ export const FRENCH = {
   labelInvited: "invité",
   inviteSending: "invitation pas encore livrée",
   inviteUnreachable: "invitation en attente : son serveur est injoignable",
+  inviteAtHub: "invitation déposée au hub, en attendant que son serveur se connecte",
   inviteUnknownServer: "invitation non livrée : aucun serveur connu ne porte ce nom",
   inviteUnknownUser: "ce compte n’existe pas sur son serveur",
   inviteDropped: "son serveur a écarté l’invitation : invitez à nouveau",

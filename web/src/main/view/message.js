@@ -35,6 +35,7 @@ import { getRoomTitle } from "./room-list.js";
  * @property {number} [arrivalTime] when a late message reached this server
  * @property {number} [holderCount] for the user's own messages
  * @property {boolean} [isLowerBound]
+ * @property {string | undefined} [deliveryState] on the path through homes
  * @property {number} [serverCount]
  * @property {number} [readerCount] without the sender and the user
  *
@@ -222,14 +223,17 @@ function renderSendState(room, { failure, isRefused, isHidden, eventId }) {
  * @param {MatrixEvent} event
  * @param {Delivery} delivery
  */
-function renderHolders(event, { holderCount, isLowerBound, serverCount: count = 1 }) {
+function renderHolders(event, { holderCount, isLowerBound, deliveryState, serverCount: count = 1 }) {
   if (holderCount === undefined) return null;
   if (count === 1) return h("span", null, getText("saved"));
   if (findFileSource(event.content)) {
-    const text = getText("fileAnnounced", { holders: holderCount, count });
-    return holderCount < count ? renderLabel("warning", text) : h("span", null, text);
+    const holders = deliveryState === "delivered" ? count : holderCount;
+    const text = getText("fileAnnounced", { holders, count });
+    return holders < count ? renderLabel("warning", text) : h("span", null, text);
   }
+  if (deliveryState === "delivered") return h("span", { class: "delivered" }, getText("delivered"));
   if (holderCount >= count) return h("span", { class: "delivered" }, getText("heldByAll", { count }));
+  if (deliveryState === "at_home") return renderLabel("warning", getText("leftAtHub"));
   return renderLabel(
     "warning",
     getText(isLowerBound ? "heldByAtLeast" : "heldBySome", { holders: holderCount, count }),

@@ -11,6 +11,7 @@ export const INVITE_LABELS = {
   sending: "inviteSending",
   inbox_full: "inviteSending",
   unreachable: "inviteUnreachable",
+  at_home: "inviteAtHub",
   unknown_server: "inviteUnknownServer",
   unknown_user: "inviteUnknownUser",
   dropped: "inviteDropped",

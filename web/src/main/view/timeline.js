@@ -48,6 +48,7 @@ function renderRows(room, event) {
   const delivery = event.sender === ownUserId &&
     isMessage(event) && {
       ...room.network.getHolders(event),
+      deliveryState: room.network.findDeliveryState(event),
       serverCount: room.network.status?.server_count,
     };
   const row = renderMessage(room, event, {

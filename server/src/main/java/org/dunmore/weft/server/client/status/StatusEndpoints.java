@@ -110,6 +110,7 @@ public final class StatusEndpoints {
                         .put("since_ts", reachability.getOutageStart(name, sinceMillis)));
         UndeliveredInvites.addToStatus(
                 context.gateway().listUndeliveredInvites(room.getId()), room.getCurrentState(), response);
+        DeliveryRanges.addToStatus(context.gateway(), room, context.serverName(), response);
         return Response.fromJson(response);
     }
 
