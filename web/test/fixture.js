@@ -19,9 +19,9 @@ const SCREENSHOT_DIRECTORY = join(ROOT_DIRECTORY, "build/screenshots");
 
 /** Real server processes behind a firewall that the test controls. */
 export class Cluster {
-  constructor(serverCount) {
+  constructor(serverCount, options = []) {
     this.directory = mkdtempSync(join(tmpdir(), "weft-web-"));
-    this.runCommand("up", "--servers", String(serverCount));
+    this.runCommand("up", "--servers", String(serverCount), ...options);
     this.servers = JSON.parse(readFileSync(join(this.directory, "cluster.json"), "utf8")).servers;
   }
 

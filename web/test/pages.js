@@ -6,8 +6,9 @@ import { Link } from "./link.js";
 /** A cluster and a browser for the tests of one process. Each test fails on a script error or a violation of the policy. */
 class Pages {
   problems = [];
-  /** A test file can change these two before its first test. */
+  /** A test file can change these three before its first test. */
   serverCount = 2;
+  clusterOptions = [];
   pageHost = "127.0.0.1";
   #links = [];
   #userCount = 0;
@@ -15,7 +16,7 @@ class Pages {
   constructor() {
     // The cluster starts first, because Chromium aborts its requests when a network interface appears.
     beforeEach(async () => {
-      this.cluster ??= new Cluster(this.serverCount);
+      this.cluster ??= new Cluster(this.serverCount, this.clusterOptions);
       this.browser ??= await launchBrowser();
     });
     afterEach(async () => {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -70,7 +71,9 @@ public final class ClusterCommand {
             @Option(names = "--own-disks", description = "Give each server a file system, so that it can lose power.")
                     boolean hasOwnDisks,
             @Option(names = "--hostile", paramLabel = "INDEX=BEHAVIOR", description = "Run a hostile server.") @Nullable
-                    Map<Integer, String> hostileBehaviors)
+                    Map<Integer, String> hostileBehaviors,
+            @Option(names = "--site", paramLabel = "NAME=INDEXES", description = "Give servers a site label.") @Nullable
+                    Map<String, String> sites)
             throws IOException {
         ClusterSpec spec = new ClusterSpec();
         spec.serverCount = serverCount;
@@ -78,6 +81,9 @@ public final class ClusterCommand {
         spec.pinToOneCore = pinToOneCore;
         spec.powerLossServers = hasOwnDisks ? Set.copyOf(spec.listLocalIndexes()) : Set.of();
         spec.hostileBehaviors = requireNonNullElse(hostileBehaviors, Map.of());
+        spec.sites = new LinkedHashMap<>();
+        requireNonNullElse(sites, Map.<String, String>of())
+                .forEach((name, indexes) -> spec.sites.put(name, IndexRanges.parseIndexes(indexes, serverCount)));
         Cluster.launchCluster(spec, directory.path).detachCluster();
         System.out.println(serverCount + " servers are up; see " + directory.path.resolve("cluster.json"));
     }
