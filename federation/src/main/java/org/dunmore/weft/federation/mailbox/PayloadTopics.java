@@ -1,6 +1,6 @@
 package org.dunmore.weft.federation.mailbox;
 
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -15,10 +15,16 @@ import org.jspecify.annotations.Nullable;
  * So the origin keeps no second copy of a text, and a ban or an erasure applies to every batch that has not left.
  */
 public final class PayloadTopics {
-    /** The ordinals are sent and stored. */
     public enum Kind {
-        INVITE,
-        HISTORY
+        INVITE(2),
+        HISTORY(3);
+
+        /** The first byte of a payload. */
+        final int payloadType;
+
+        Kind(int payloadType) {
+            this.payloadType = payloadType;
+        }
     }
 
     /** Builds and applies the payloads of one {@link Kind}. */
@@ -32,7 +38,7 @@ public final class PayloadTopics {
 
     private final MailboxContext context;
     private final OutboundQueues queues;
-    private final Map<Kind, Topic> topics = new EnumMap<>(Kind.class);
+    private final Map<Integer, Topic> topicsByType = new HashMap<>();
     private final Set<String> namesWithoutFeature = new HashSet<>();
     private boolean isStarted;
 
@@ -42,7 +48,7 @@ public final class PayloadTopics {
     }
 
     public void addTopic(Kind kind, Topic topic) {
-        topics.put(kind, topic);
+        topicsByType.put(kind.payloadType, topic);
     }
 
     /** Returns whether the site of {@code peer}, which may be this server, may be offline as a whole. */
@@ -91,8 +97,8 @@ public final class PayloadTopics {
     }
 
     @Nullable
-    Topic findTopic(int ordinal) {
-        return ordinal >= 0 && ordinal < Kind.values().length ? topics.get(Kind.values()[ordinal]) : null;
+    Topic findTopic(int payloadType) {
+        return topicsByType.get(payloadType);
     }
 
     /** Each kind has the quota and the turn of one sender. */

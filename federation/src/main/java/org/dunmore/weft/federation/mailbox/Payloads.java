@@ -11,10 +11,6 @@ import org.slf4j.LoggerFactory;
 final class Payloads {
     private static final int RECORD = 0;
     private static final int MESSAGES = 1;
-
-    /** The type of the first {@link PayloadTopics.Kind}. The others follow. */
-    private static final int FIRST_TOPIC = 2;
-
     private static final Compression COMPRESSION = new Compression(3, 256);
 
     private Payloads() {}
@@ -33,14 +29,14 @@ final class Payloads {
     /** Returns what the queue stores for a payload of {@code kind}. */
     static byte[] wrapReference(PayloadTopics.Kind kind, byte[] reference) {
         return new ByteWriter()
-                .writeByte(FIRST_TOPIC + kind.ordinal())
+                .writeByte(kind.payloadType)
                 .writeBytes(reference)
                 .toByteArray();
     }
 
     /** Returns the payload that leaves for {@code storedPayload}, which may be a reference. */
     static byte[] expandPayload(MailboxContext context, String destination, byte[] storedPayload) {
-        PayloadTopics.Topic topic = context.getTopics().findTopic(storedPayload[0] - FIRST_TOPIC);
+        PayloadTopics.Topic topic = context.getTopics().findTopic(storedPayload[0]);
         return topic == null
                 ? storedPayload
                 : wrapBlock(
@@ -69,7 +65,7 @@ final class Payloads {
                 }
                 default -> {
                     // A payload of a later version is skipped.
-                    PayloadTopics.Topic topic = context.getTopics().findTopic(type - FIRST_TOPIC);
+                    PayloadTopics.Topic topic = context.getTopics().findTopic(type);
                     byte[] content =
                             topic == null ? new byte[0] : Compression.readBlock(reader, MailboxGateway.MAX_BODY_BYTES);
                     if (topic != null && content.length > 0) {
