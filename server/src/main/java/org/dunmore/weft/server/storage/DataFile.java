@@ -40,8 +40,8 @@ enum DataFile {
     /** Returns whether {@code name} is that of a data file, or of a small file that describes them. */
     static boolean belongsToDatabase(String name) {
         return findKind(name) != null
-                || name.matches(
-                        "CURRENT|IDENTITY|OPTIONS-[0-9]+|" + CommitMarker.FILE_NAME + "|" + DamageMarker.FILE_NAME);
+                || name.matches("CURRENT|IDENTITY|OPTIONS-[0-9]+|" + CommitMarker.FILE_NAME + "|"
+                        + DamageMarker.FILE_NAME + "|" + SyncRing.FILE_NAME);
     }
 
     /** Returns the names of the data files in {@code directory}, in {@link #NAME_ORDER}. */

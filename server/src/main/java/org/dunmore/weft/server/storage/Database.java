@@ -76,6 +76,9 @@ public final class Database implements AutoCloseable {
     /** A purge stops at this much free space, which flushes need. */
     private static final long PURGE_RESERVE_BYTES = 12 << 20;
 
+    /** The search for obsolete copies visits every file, so a purge spends at most one part in this many on it. */
+    private static final int CLEANUP_INTERVAL_FACTOR = 10;
+
     private static final String BACKGROUND_ERRORS = "rocksdb.background-errors";
     private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -106,6 +109,9 @@ public final class Database implements AutoCloseable {
     private @Nullable WriteBatch reusedBatch;
     private volatile @Nullable CommitMarker marker;
 
+    /** Null unless the database serves. Guarded by this object's monitor. */
+    private @Nullable SyncRing ring;
+
     /** Null unless the database serves. */
     private final @Nullable Scrubber scrubber;
 
@@ -114,6 +120,7 @@ public final class Database implements AutoCloseable {
     private final boolean copied;
     private final boolean mayLackWrites;
     private volatile boolean closing;
+    private volatile long nextCleanupNanos = System.nanoTime();
 
     /**
      * Opens the database, or creates it, after a repair of its small files from the mirror. Fails if another process has it
@@ -140,6 +147,7 @@ public final class Database implements AutoCloseable {
         try {
             DataDirectories.createPrivateDirectory(directory);
             requireUnlocked(directory);
+            SyncRing.restoreLogs(directory);
             mirror = new Mirror(directory, pendingReports::add);
             if (mirrored) {
                 mirror.repairBeforeOpening(DamageMarker.isPresent(directory));
@@ -187,6 +195,7 @@ public final class Database implements AutoCloseable {
             if (mode == Mode.SERVE) {
                 mirror.startCopying(this::listLiveFiles);
                 prepareForWrites(version, damage);
+                openRing();
                 storeReports();
             } else if (damage != null && mode != Mode.SALVAGE) {
                 throw new ConfigException(
@@ -461,7 +470,7 @@ public final class Database implements AutoCloseable {
             deleteObsoleteFiles(Set.of());
             if (valueMover.getRequiredBytes() > 0) {
                 throw new IOException("the rewrite needs "
-                        + ((valueMover.getRequiredBytes() + PURGE_RESERVE_BYTES >> 20) + 1) + " MiB of free space");
+                        + (((valueMover.getRequiredBytes() + PURGE_RESERVE_BYTES) >> 20) + 1) + " MiB of free space");
             }
         } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot purge deleted data from " + directory, e);
@@ -480,8 +489,10 @@ public final class Database implements AutoCloseable {
         if (closing) {
             throw new IOException("the database is closed");
         }
-        if (mirrored && mirror.mayHaveObsoleteCopies()) {
+        long startNanos = System.nanoTime();
+        if (mirrored && mirror.mayHaveObsoleteCopies() && startNanos - nextCleanupNanos >= 0) {
             mirror.deleteObsoleteCopies(this::listLiveFiles);
+            nextCleanupNanos = startNanos + CLEANUP_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
         }
         if (mirrored) {
             mirror.writeBackCopies();
@@ -517,6 +528,10 @@ public final class Database implements AutoCloseable {
                                 .map(number -> new Write(Table.VALUE_FILES.createKey(number), null))
                                 .toList(),
                         true);
+                if (ring != null) {
+                    syncLogs();
+                    ring.eraseRecords();
+                }
                 rocks.flush(flush);
             }
         }
@@ -643,7 +658,7 @@ public final class Database implements AutoCloseable {
     private synchronized void writeBatchInTurn(List<Write> writes, boolean sync) {
         WriteBatch batch = reusedBatch == null ? new WriteBatch() : reusedBatch;
         reusedBatch = batch;
-        try (WriteOptions writeOptions = new WriteOptions().setSync(sync)) {
+        try (WriteOptions writeOptions = new WriteOptions()) {
             for (Write write : valueLog.extractValues(writes)) {
                 byte[] value = write.value();
                 if (value == null) {
@@ -657,13 +672,18 @@ public final class Database implements AutoCloseable {
                         .setLevel0FileNumCompactionTrigger(compactionDeferral.getTrigger())
                         .build());
             }
-            // A synchronous write, even an empty one, syncs every log file that holds unsynced data.
+            if (ring != null) {
+                ring.prepareWrite();
+            }
             rocks.write(writeOptions, batch);
+            if (ring != null) {
+                ring.recordWrite(batch.getDataSize());
+            }
+            if (sync ? ring == null || !ring.syncWrites() : isMemtableNearlyFull()) {
+                syncLogs();
+            }
             if (mirrored) {
                 mirror.copyLoggedBatch();
-            }
-            if (!sync && isMemtableNearlyFull()) {
-                rocks.syncWal();
             }
             if (sync && marker != null) {
                 marker.writeSequenceNumber(rocks.getLatestSequenceNumber());
@@ -680,6 +700,13 @@ public final class Database implements AutoCloseable {
             } else {
                 batch.clear();
             }
+        }
+    }
+
+    private void syncLogs() throws RocksDBException {
+        rocks.syncWal();
+        if (ring != null) {
+            ring.recordLogSync();
         }
     }
 
@@ -707,6 +734,7 @@ public final class Database implements AutoCloseable {
 
     private synchronized void closeFiles() {
         swapFiles.forEach(TemporarySwapFile::close);
+        closeRing();
         try (valueLog;
                 mirror;
                 var _ = marker) {
@@ -716,6 +744,28 @@ public final class Database implements AutoCloseable {
             options.close();
         } catch (IOException e) {
             LOG.warn("cannot sync {}: {}", directory.resolve(CommitMarker.FILE_NAME), e.getMessage());
+        }
+    }
+
+    /** After a failure the ring stays, for the next opening. */
+    private void closeRing() {
+        try (SyncRing closed = ring) {
+            if (closed != null) {
+                syncLogs();
+                closed.deleteFile();
+            }
+        } catch (IOException | RocksDBException e) {
+            LOG.warn("cannot sync the write-ahead log in {}: {}", directory, e.getMessage());
+        }
+        ring = null;
+    }
+
+    private synchronized void openRing() {
+        try {
+            ring = new SyncRing(directory);
+        } catch (IOException e) {
+            LOG.warn(
+                    "cannot create {}, so each commit syncs the write-ahead log: {}", SyncRing.FILE_NAME, e.toString());
         }
     }
 

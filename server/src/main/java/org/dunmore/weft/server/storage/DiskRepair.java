@@ -148,6 +148,7 @@ public final class DiskRepair {
     /** Throws {@link ConfigException} if a file of a stopped server differs from its intact copy. Changes no file. */
     public static void requireMatchWithMirror(Path directory) throws IOException {
         Database.requireUnlocked(directory);
+        SyncRing.restoreLogs(directory);
         List<String> names = new Mirror(directory, _ -> {}).listDamagedFiles();
         if (!names.isEmpty()) {
             throw new ConfigException("these files in " + directory + " are damaged: " + String.join(", ", names)

@@ -64,6 +64,7 @@ final class RowSalvage {
     /** Creates a database in {@code targetDirectory}, applies {@link LogRepair} to it, and returns ranges that cover all unreadable writes. */
     static List<WriteRange> copyRows(Path directory, Path targetDirectory, ServerIdentity identity) throws IOException {
         try (Database target = Database.openForBuilding(targetDirectory)) {
+            SyncRing.restoreLogs(directory);
             RowSalvage salvage = new RowSalvage(new Mirror(directory, _ -> {}), new OverlayStore(target));
             NavigableSet<String> names = new TreeSet<>(DataFile.NAME_ORDER);
             names.addAll(DataFile.listAllNames(directory));

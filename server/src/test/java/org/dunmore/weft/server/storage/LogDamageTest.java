@@ -45,6 +45,8 @@ class LogDamageTest {
             writeValues(database, 1500);
             crashed = copyDirectory(original);
         }
+        // The ring would return the end of the log, as the mirror would.
+        Files.delete(crashed.resolve(SyncRing.FILE_NAME));
         Random random = new Random(1);
         for (int round = 0; round < 32; round++) {
             Path directory = copyDirectory(round % 8 < 4 ? original : crashed);
