@@ -30,6 +30,11 @@ public final class ServerKey {
         writer.writeBytes(bytes);
     }
 
+    /** Returns the first four bytes. */
+    public int getPrefix() {
+        return ByteReader.getInt(bytes, 0);
+    }
+
     public byte[] toBytes() {
         return bytes.clone();
     }

@@ -25,11 +25,16 @@ public final class RoomBudget {
     private final Backoff faults = new Backoff(1000, 300_000);
     private final Backoff unprovenFaults = new Backoff(1000, MAX_UNPROVEN_DELAY_MILLIS);
     private final TokenBucket replayedBytes = new TokenBucket(REPLAYED_BYTES_PER_SECOND, MAX_REPLAYED_BYTES);
+    private final Runnable suspensionListener;
     private long suspendedUntil = Scheduler.DISTANT_PAST;
     private String evidence = "";
     private int historicalForkCount;
     private int forkTipCount;
     private long mergeIntervalEnd = Scheduler.DISTANT_PAST;
+
+    public RoomBudget(Runnable suspensionListener) {
+        this.suspensionListener = suspensionListener;
+    }
 
     public long getSuspendedUntil() {
         return suspendedUntil;
@@ -88,5 +93,6 @@ public final class RoomBudget {
     void suspendPeer(long endMillis, String cause) {
         suspendedUntil = Math.max(suspendedUntil, endMillis);
         evidence = cause;
+        suspensionListener.run();
     }
 }

@@ -2,7 +2,6 @@ package org.dunmore.weft.federation.catchup;
 
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import java.util.List;
-import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.wire.Message.Announce;
@@ -35,7 +34,7 @@ public final class ChainVector {
     }
 
     public static int getKeyPrefix(Origin origin) {
-        return new ByteReader(origin.getCertificate().key().toBytes()).readInt();
+        return origin.getCertificate().key().getPrefix();
     }
 
     /** Adds the events of {@code chainLengths}. Origins beyond {@link Announce#MAX_CHAIN_LENGTHS} are ignored. */

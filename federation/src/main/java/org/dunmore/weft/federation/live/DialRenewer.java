@@ -8,6 +8,7 @@ import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /** Renews the planner's leases for all rooms, once for each distinct request, so that no room needs a timer for that. */
 final class DialRenewer {
@@ -18,7 +19,21 @@ final class DialRenewer {
         PRIORITIZATION
     }
 
-    record Request(Kind kind, Peer peer, DialPriority priority) {}
+    record Request(Kind kind, Peer peer, DialPriority priority) {
+        // The generated methods use method handles, which C1 does not inline.
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Request request
+                    && kind == request.kind
+                    && priority == request.priority
+                    && peer.equals(request.peer);
+        }
+
+        @Override
+        public int hashCode() {
+            return peer.hashCode();
+        }
+    }
 
     private final ConnectionPlanner planner;
     private final Alarm alarm;
@@ -30,14 +45,15 @@ final class DialRenewer {
     }
 
     void replaceRequests(List<Request> formerRequests, List<Request> requests) {
+        boolean isUnchanged = requests.equals(formerRequests);
         for (Request request : requests) {
-            boolean isStanding = referenceCounts.merge(request, 1, Integer::sum) > 1;
+            boolean isStanding = isUnchanged || referenceCounts.merge(request, 1, Integer::sum) > 1;
             // In a split every room searches for all its absent members, and the alarm renews those requests in time.
             if (!isStanding || request.priority != DialPriority.SEARCH || request.peer.isConnected()) {
                 submitRequest(request);
             }
         }
-        for (Request request : formerRequests) {
+        for (Request request : isUnchanged ? List.<Request>of() : formerRequests) {
             referenceCounts.computeIfPresent(request, (_, count) -> count > 1 ? count - 1 : null);
         }
     }

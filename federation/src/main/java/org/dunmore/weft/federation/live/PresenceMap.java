@@ -1,7 +1,7 @@
 package org.dunmore.weft.federation.live;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.HashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +24,7 @@ final class PresenceMap {
     private final int ownHash;
     private Map<RoomLink, Set<Integer>> reports = Map.of();
     private List<Peer> members = List.of();
+    private int[] memberHashes = {};
     private Map<Peer, Absence> absences = Map.of();
 
     private long lastChangeMillis = Scheduler.DISTANT_PAST;
@@ -77,6 +78,9 @@ final class PresenceMap {
             reports = currentReports;
             List<Peer> formerMembers = members;
             members = replica.getMembers();
+            if (!members.equals(formerMembers)) {
+                memberHashes = members.stream().mapToInt(PresenceMap::getHash).toArray();
+            }
             updateAbsences(formerMembers, now);
             reports.keySet().forEach(link -> link.setPresenceToSend(collectPresence(link)));
         }
@@ -84,10 +88,11 @@ final class PresenceMap {
     }
 
     private void updateAbsences(List<Peer> formerMembers, long now) {
-        Set<Integer> present = collectPresence(null);
+        IntSet present = collectPresence(null);
         Map<Peer, Absence> currentAbsences = new LinkedHashMap<>();
-        for (Peer member : members) {
-            if (!present.contains(getHash(member))) {
+        for (int index = 0; index < memberHashes.length; index++) {
+            if (!present.contains(memberHashes[index])) {
+                Peer member = members.get(index);
                 Absence absence = absences.get(member);
                 currentAbsences.put(
                         member,
@@ -100,15 +105,19 @@ final class PresenceMap {
         absences = currentAbsences.isEmpty() ? Map.of() : currentAbsences;
     }
 
-    private Set<Integer> collectPresence(@Nullable RoomLink excludedLink) {
-        Set<Integer> reported = new HashSet<>();
+    private IntSet collectPresence(@Nullable RoomLink excludedLink) {
+        IntSet reported = new IntOpenHashSet(members.size());
         reports.forEach((link, report) -> {
             if (!link.equals(excludedLink)) {
                 reported.addAll(report);
             }
         });
-        Set<Integer> present = new IntOpenHashSet(new int[] {ownHash});
-        members.stream().map(PresenceMap::getHash).filter(reported::contains).forEach(present::add);
+        IntSet present = new IntOpenHashSet(new int[] {ownHash});
+        for (int hash : memberHashes) {
+            if (reported.contains(hash)) {
+                present.add(hash);
+            }
+        }
         return present;
     }
 

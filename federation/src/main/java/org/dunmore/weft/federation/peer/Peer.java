@@ -100,6 +100,12 @@ public final class Peer {
     private final long nameHash;
     private final String ownSite;
 
+    // Copies from the descriptor, because scans of all peers are bound by cache misses.
+    private String siteLabel = "";
+    private boolean metered;
+
+    private boolean suspendedInAnyRoom;
+
     Peer(String name, String ownSite) {
         // Each update of a room looks up its members by name, and equal references need no comparison of bytes.
         this.name = name.intern();
@@ -156,7 +162,7 @@ public final class Peer {
     }
 
     public boolean isMetered() {
-        return descriptor != null && descriptor.metered();
+        return metered;
     }
 
     public List<String> getAddresses() {
@@ -171,7 +177,7 @@ public final class Peer {
     }
 
     public String getSiteLabel() {
-        return descriptor == null ? "" : descriptor.getSiteLabel();
+        return siteLabel;
     }
 
     /** Returns the site label, {@link Descriptor#UNLABELED_HUB} or an empty string. All servers agree on it. */
@@ -347,6 +353,15 @@ public final class Peer {
         penaltyEndMillis = Math.max(penaltyEndMillis, endMillis);
     }
 
+    public void recordSuspension() {
+        suspendedInAnyRoom = true;
+    }
+
+    /** Returns whether any room has suspended the peer since the start. */
+    public boolean wasSuspended() {
+        return suspendedInAnyRoom;
+    }
+
     /** Returns whether the peer was lately suspended or refused for a proven fault. No room then relies on it. */
     public boolean isOnProbation(long now) {
         return isOnProbation(Scheduler.DISTANT_PAST, now);
@@ -407,6 +422,8 @@ public final class Peer {
 
     void setDescriptor(Descriptor value) {
         descriptor = value;
+        siteLabel = value.getSiteLabel().intern();
+        metered = value.metered();
         updateDistance();
     }
 

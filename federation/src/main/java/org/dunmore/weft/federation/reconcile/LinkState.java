@@ -18,7 +18,7 @@ public final class LinkState {
     private final LocalRoom local;
     private final Peer peer;
     private final double jitter;
-    private final RoomBudget budget = new RoomBudget();
+    private final RoomBudget budget;
     private int rightsVersion = -1;
     private boolean member;
     private boolean childAccepted;
@@ -39,6 +39,7 @@ public final class LinkState {
         this.peer = peer;
         this.jitter = jitter;
         this.sender = sender;
+        budget = new RoomBudget(peer::recordSuspension);
         announcedTips = new AnnouncedTips(local.room());
         connection = peer.getConnection();
         local.forkFloods().applySuspension(peer.getName(), budget);
@@ -62,7 +63,7 @@ public final class LinkState {
     }
 
     public boolean isSuspended() {
-        return budget.getSuspendedUntil() > local.getNow();
+        return peer.wasSuspended() && budget.getSuspendedUntil() > local.getNow();
     }
 
     boolean isOnProbation() {

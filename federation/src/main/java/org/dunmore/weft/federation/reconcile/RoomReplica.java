@@ -164,7 +164,7 @@ public final class RoomReplica {
     }
 
     public long getSuspendedUntil(Peer peer) {
-        RoomLink link = links.get(peer);
+        RoomLink link = peer.wasSuspended() ? links.get(peer) : null;
         return link == null
                 ? Scheduler.DISTANT_PAST
                 : link.getState().getBudget().getSuspendedUntil();
@@ -289,7 +289,9 @@ public final class RoomReplica {
             dissemination.handleMemberChanged();
             activateLink(peer);
             if ((link == null || link.isPassive()) && !dissemination.awaitsConnection(peer)) {
-                timer.wakeForMinorChange(peer.isUnreachable());
+                boolean mayJoinSides = !peer.isUnreachable()
+                        && (dissemination.isAbsent(peer) || peer.getRecoveredMillis() == scheduler.getNow());
+                timer.wakeForMinorChange(!mayJoinSides, peer.isUnreachable());
             } else if (peer.isUnreachable()) {
                 timer.wakeSoon();
             } else {
@@ -351,6 +353,12 @@ public final class RoomReplica {
         // Withdraws the dial requests of a deleted room.
         dissemination.updateLinks(scheduler.getNow());
         List.copyOf(links.values()).forEach(RoomLink::discardLink);
+        setMembers(List.of());
+    }
+
+    private void setMembers(List<Peer> newMembers) {
+        shared.totalMemberCount += newMembers.size() - members.size();
+        members = newMembers;
     }
 
     private RoomLink createLink(Peer peer) {
@@ -377,7 +385,7 @@ public final class RoomReplica {
         boolean firstRefresh = rights.getVersion() < 0;
         boolean wasJoined = isJoined();
         if (rights.refreshState()) {
-            members = listOtherPeers(rights.getJoinedServers());
+            setMembers(listOtherPeers(rights.getJoinedServers()));
             members.forEach(this::linkIfConnected);
             // A link with a server that has left is no longer passive.
             links.values().stream().filter(link -> !link.isPassive()).forEach(activeLinks::add);
@@ -405,9 +413,12 @@ public final class RoomReplica {
 
     private long updateDissemination(long now) {
         TreeSchedule schedule = timer.treeSchedule;
-        if (schedule.isDue(room.getLength(), now)) {
-            schedule.recordUpdate(dissemination.updateLinks(now), dissemination.isStable(), room.getLength(), now);
-            schedule.startPause(dissemination.isAttached() ? members.size() : 0, now);
+        schedule.recordLength(room.getLength(), room.getUrgentPosition(), now);
+        if (now >= schedule.getDueMillis()) {
+            long deadlineMillis = dissemination.updateLinks(now);
+            boolean mayPause = dissemination.isAttached();
+            schedule.startPause(mayPause ? members.size() : 0, mayPause ? shared.totalMemberCount : 0, now);
+            schedule.recordUpdate(deadlineMillis, dissemination.isStable(), room.getLength(), now);
         }
         timer.recordFullUpdate(now);
         return room.getLength() == 0 ? now + EMPTY_ROOM_POLL_MILLIS : schedule.getDueMillis();

@@ -27,6 +27,9 @@ final class SharedResources {
     /** When a large pack with new events was last stored in any room. */
     long lastGapPackMillis = Scheduler.DISTANT_PAST;
 
+    /** The sum of the sizes of {@link RoomReplica#getMembers}. */
+    int totalMemberCount;
+
     long lastSpuriousFetchMillis = Scheduler.DISTANT_PAST;
 
     /** When the latest period without storage ended: {@link Scheduler#NEVER} while it lasts. */

@@ -50,8 +50,12 @@ final class UpdateTimer {
     }
 
     /** Wakes the room when its tree is next recomputed, after a change that concerns only a passive link. */
-    void wakeForMinorChange(boolean coalesces) {
-        treeSchedule.recordMinorChange(scheduler.getNow());
+    void wakeForMinorChange(boolean isRoutine, boolean coalesces) {
+        if (isRoutine) {
+            treeSchedule.recordRoutineChange(scheduler.getNow());
+        } else {
+            treeSchedule.recordMinorChange(scheduler.getNow());
+        }
         fullUpdateMillis = Math.min(fullUpdateMillis, treeSchedule.getDueMillis());
         scheduleUpdate(Math.max(fullUpdateMillis, scheduler.getNow() + (coalesces ? COALESCE_MILLIS : 0)));
     }

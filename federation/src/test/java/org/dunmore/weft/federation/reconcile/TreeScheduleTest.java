@@ -29,15 +29,16 @@ class TreeScheduleTest {
         schedule.recordChange(0);
         schedule.recordUpdate(Scheduler.NEVER, isStable, 100, updateMillis);
 
-        assertThat(schedule.isDue(100 + newEventCount, updateMillis + elapsedMillis))
-                .isEqualTo(expected);
+        schedule.recordLength(100 + newEventCount, -1, updateMillis + elapsedMillis);
+
+        assertThat(schedule.getDueMillis() <= updateMillis + elapsedMillis).isEqualTo(expected);
     }
 
     @ParameterizedTest
     @CsvSource({"15, 10", "150, 300", "1000, 500"})
     void changesShareAnUpdateAfterAPauseThatGrowsWithTheRoom(int memberCount, long expectedMillis) {
+        schedule.startPause(memberCount, memberCount, 0);
         schedule.recordUpdate(Scheduler.NEVER, true, 100, 0);
-        schedule.startPause(memberCount, 0);
 
         schedule.recordChange(10);
         schedule.recordChange(20);
@@ -45,7 +46,31 @@ class TreeScheduleTest {
 
         schedule.endPause();
         schedule.recordChange(30);
-        assertThat(schedule.isDue(100, 30)).isTrue();
+        assertThat(schedule.getDueMillis()).isEqualTo(Math.min(expectedMillis, 30));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150, 499, 1200, 10", "150, 1000, 2000, 2000", "150, 9000, 5000, 5000", "15, 1000, 10, 2000"})
+    void routineUpdatesWaitOnAServerWithManyMembers(
+            int memberCount, int totalMemberCount, long expectedChangeMillis, long expectedGrowthMillis) {
+        schedule.startPause(memberCount, totalMemberCount, 0);
+        schedule.recordUpdate(Scheduler.NEVER, true, 100, 0);
+        schedule.recordRoutineChange(10);
+        assertThat(schedule.getDueMillis()).isEqualTo(expectedChangeMillis);
+
+        schedule.recordUpdate(Scheduler.NEVER, true, 100, 0);
+        schedule.recordLength(200, 99, 10);
+        assertThat(schedule.getDueMillis()).isEqualTo(expectedGrowthMillis);
+    }
+
+    @Test
+    void urgentMessageEndsTheWaitOfAnUnstableTree() {
+        schedule.startPause(150, 9000, 0);
+        schedule.recordUpdate(Scheduler.NEVER, false, 100, 0);
+        assertThat(schedule.getDueMillis()).isEqualTo(5000);
+
+        schedule.recordLength(101, 100, 10);
+        assertThat(schedule.getDueMillis()).isEqualTo(10);
     }
 
     @Test
@@ -54,6 +79,6 @@ class TreeScheduleTest {
         assertThat(schedule.getDueMillis()).isEqualTo(700);
 
         schedule.recordChange(300);
-        assertThat(schedule.isDue(100, 300)).isTrue();
+        assertThat(schedule.getDueMillis()).isEqualTo(300);
     }
 }
