@@ -4,6 +4,7 @@ import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.compression.BatchCodec;
 import org.dunmore.weft.federation.compression.IdShortener;
+import org.dunmore.weft.federation.wire.AbbreviatedPacks;
 import org.dunmore.weft.federation.wire.ArchiveMessage;
 import org.dunmore.weft.federation.wire.CiphertextCodec;
 import org.dunmore.weft.federation.wire.LinkMessage;
@@ -43,6 +44,7 @@ public interface Protocol {
             IdShortener.FEATURE,
             MAILED_INVITES_FEATURE,
             CiphertextCodec.FEATURE,
+            AbbreviatedPacks.FEATURE,
             LinkMessage.FEATURE,
             ReceiptMessage.FEATURE,
             ReceiptMessage.SEEN_FEATURE,

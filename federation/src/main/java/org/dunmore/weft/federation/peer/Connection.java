@@ -457,6 +457,11 @@ public final class Connection {
         return peer.isShared() && peer.isPathSaturated() ? owner.getOwnSiteSize() : 1;
     }
 
+    /** Returns whether the peer is at another site, and that site or this one is a camp. */
+    public boolean isOnCampLink() {
+        return peer.isShared() && Math.min(owner.getOwnSiteSize(), owner.getSiteSize(peer)) <= SiteMap.MAX_CAMP_SIZE;
+    }
+
     /** Returns the bytes that the socket took in about the last second. */
     public int getWriteRate() {
         return writeWindow.getWriteRate();

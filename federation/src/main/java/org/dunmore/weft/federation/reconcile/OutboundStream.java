@@ -24,6 +24,7 @@ import org.dunmore.weft.federation.link.Priority;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
+import org.dunmore.weft.federation.wire.AbbreviatedPacks;
 import org.dunmore.weft.federation.wire.CiphertextCodec;
 import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message.Credit;
@@ -40,12 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a peer the part of a room's log that it lacks, and then each new event. Live and bulk share this code. */
 final class OutboundStream implements Connection.StreamWorker {
-
-    /** The time that a pack should take on a slow link. Longer packs compress better, but are stored later. */
-    private static final double PACK_SECONDS = 1.25;
-
-    /** Larger events do not lower the count of a pack, because {@link PackSizes#MAX_MEAN_CONTENT_BYTES} ends it. */
-    private static final int MAX_TYPICAL_EVENT_BYTES = 64;
 
     /** While another room's pack is in chunks, a stream with more events than this waits and holds no pack in memory. */
     private static final int MAX_INTERLEAVED_EVENT_COUNT = 64;
@@ -65,6 +60,7 @@ final class OutboundStream implements Connection.StreamWorker {
     private final Subscribe request;
     private final PeerHoldings holdings;
     private final GapUrgency urgency;
+    private final PackSizer sizer;
     private long startMillis;
     /** The log's length at the request. A client may have had these events confirmed before they became sendable. */
     private final int requestedLength;
@@ -84,10 +80,6 @@ final class OutboundStream implements Connection.StreamWorker {
 
     private long creditBytes;
     private int cursor;
-    private int targetCount;
-
-    /** The highest recent write rate. Behind a deep queue a socket takes nothing for seconds, and small packs cost more bytes. */
-    private int peakWriteRate;
 
     private byte @Nullable [] pendingPack;
     /** Whether a worker is encoding the next {@link #pendingPack}. */
@@ -150,7 +142,7 @@ final class OutboundStream implements Connection.StreamWorker {
         requestedLength = room.getLength();
         resumePoint = request.resumePoint();
         creditBytes = request.creditBytes();
-        targetCount = connection.getPeer().isShared() ? PackSizes.MIN_TARGET_COUNT : PackSizes.MAX_TARGET_COUNT;
+        sizer = new PackSizer(room, connection);
     }
 
     /** Records that the peer holds {@code range} and {@code otherPositions}. */
@@ -300,6 +292,15 @@ final class OutboundStream implements Connection.StreamWorker {
                 && connection.getPeer().isShared();
     }
 
+    /** Workers cannot hash an abbreviated pack ahead of its import, which a fast link needs. */
+    private boolean usesAbbreviatedPacks() {
+        return request.acceptsLiveGap()
+                && mayRead
+                && connection.hasFeature(AbbreviatedPacks.FEATURE)
+                && connection.getWriteRate() < PackCompactor.MAX_DENSE_RATE
+                && connection.mayLinkLimitRate();
+    }
+
     void close() {
         if (pendingPack != null && !closed) {
             servingGuard.recordUnsentBytes(pendingPack.length - pendingOffset);
@@ -356,7 +357,7 @@ final class OutboundStream implements Connection.StreamWorker {
             } catch (EvictedContentException e) {
                 awaitsArchive = true;
                 var _ = e.getFetch().thenAccept(this::resumeAfterFetch);
-                return cost + (long) BUILT_EVENT_COST * targetCount;
+                return cost + (long) BUILT_EVENT_COST * sizer.getTargetCount();
             }
         }
         if (pendingPack != null) {
@@ -528,7 +529,7 @@ final class OutboundStream implements Connection.StreamWorker {
         if (cursor > skipStart) {
             stored = packs.findStoredPack(cursor);
         }
-        int count = resumePoint != null ? resumePoint.eventCount() : targetCount;
+        int count = resumePoint != null ? resumePoint.eventCount() : sizer.selectCount(limit - cursor);
         EncodedPack cached = stored != null && canReuse(stored, held, limit) ? stored : packs.findCachedPack(cursor);
         long cost;
         int eventCount;
@@ -558,8 +559,9 @@ final class OutboundStream implements Connection.StreamWorker {
                         acceptsModel ? model : null,
                         local.getNow())
                 : Coding.STORED;
+        boolean abbreviates = usesAbbreviatedPacks();
         if (coding == Coding.STORED) {
-            startPack(pack, limit);
+            startPack(coding.encodePack(pack, resumePoint, null, false, abbreviates), limit);
             return 0;
         }
         pendingPack = null;
@@ -573,7 +575,7 @@ final class OutboundStream implements Connection.StreamWorker {
         local.context()
                 .scheduler()
                 .emitEffect(new Effect.Compute(
-                        () -> result.set(coding.encodePack(pack, point, textModel, acceptsBinary)), () -> {
+                        () -> result.set(coding.encodePack(pack, point, textModel, acceptsBinary, abbreviates)), () -> {
                             compacting = false;
                             if (!closed) {
                                 startPack(requireNonNull(result.get()), limit);
@@ -585,14 +587,10 @@ final class OutboundStream implements Connection.StreamWorker {
 
     private boolean canReuse(EncodedPack pack, EventSet held, int limit) {
         LogRange range = pack.range();
-        boolean tooLarge = pack.divisible()
-                && (range.getEventCount() > 2 * targetCount
-                        || pack.byteCount() > targetCount * PackSizes.MAX_MEAN_CONTENT_BYTES);
-        // A pack of several chunks keeps its form when the log grows, so that it can be resumed.
-        boolean tooSmall = range.getEndPosition() < limit
-                && range.getEventCount() < PackSizes.MIN_TARGET_COUNT
-                && pack.byteCount() <= PackChunk.MAX_BYTES;
-        return mayRead && range.getEndPosition() <= limit && !tooLarge && !tooSmall && !range.intersects(held);
+        return mayRead
+                && range.getEndPosition() <= limit
+                && sizer.acceptsPack(pack, range.getEndPosition() == limit, resumePoint != null)
+                && !range.intersects(held);
     }
 
     private int buildPack(EventSet held, int limit, int count) {
@@ -646,13 +644,7 @@ final class OutboundStream implements Connection.StreamWorker {
             model.discardModel();
         }
         servingGuard.recordPack(eventCount, bytes.length - pendingOffset, local.getNow());
-        double eventBytes = Math.min((double) bytes.length / eventCount, MAX_TYPICAL_EVENT_BYTES);
-        peakWriteRate = Math.max(connection.getWriteRate(), peakWriteRate - peakWriteRate / 8);
-        int maxCount = connection.getPeer().isShared()
-                ? (int) (PACK_SECONDS * peakWriteRate / eventBytes)
-                : PackSizes.MAX_TARGET_COUNT;
-        targetCount =
-                Math.clamp(Math.min(4 * targetCount, maxCount), PackSizes.MIN_TARGET_COUNT, PackSizes.MAX_TARGET_COUNT);
+        sizer.recordPack(eventCount, bytes.length);
     }
 
     private long sendChunk(byte[] bytes) {

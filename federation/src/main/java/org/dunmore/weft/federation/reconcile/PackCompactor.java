@@ -2,9 +2,12 @@ package org.dunmore.weft.federation.reconcile;
 
 import java.util.concurrent.Semaphore;
 import org.dunmore.weft.core.codec.TextModel;
+import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
+import org.dunmore.weft.federation.wire.AbbreviatedPacks;
 import org.dunmore.weft.federation.wire.DensePacks;
+import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.PackCodec;
@@ -16,7 +19,7 @@ final class PackCompactor {
     private static final int MIN_EVENT_COUNT = PackSizes.MIN_TARGET_COUNT;
 
     /** At this many bytes a second, dense packs take a quarter of the sender's core and a fifth of the receiver's. */
-    private static final int MAX_DENSE_RATE = 500_000;
+    static final int MAX_DENSE_RATE = 500_000;
 
     /** At this many bytes a second, modeled packs take a quarter of a core at each end. */
     private static final int MAX_MODELED_RATE = 320_000;
@@ -52,22 +55,42 @@ final class PackCompactor {
 
         /**
          * Returns this form of {@code pack}, or an earlier one of which the peer has the start. With {@code acceptsBinary},
-         * encrypted texts get the binary form instead. Thread-safe.
+         * encrypted texts get the binary form instead. With {@code abbreviates}, the result may be abbreviated. Thread-safe.
          */
         byte[] encodePack(
-                byte[] pack, @Nullable ResumePoint resumePoint, @Nullable TextModel model, boolean acceptsBinary) {
-            if (this == STORED || (resumePoint != null && resumePoint.isPrefixOf(pack))) {
-                return pack;
+                byte[] pack,
+                @Nullable ResumePoint resumePoint,
+                @Nullable TextModel model,
+                boolean acceptsBinary,
+                boolean abbreviates) {
+            Pack decoded = abbreviates && !LivePackCodec.isLivePack(pack) ? PackCodec.decode(pack) : null;
+            byte[] form = pack;
+            if (this != STORED && !isResumed(selectForm(form, decoded, resumePoint), resumePoint)) {
+                form = PackCodec.recompress(pack);
+                if (!isResumed(selectForm(form, decoded, resumePoint), resumePoint)) {
+                    form = compactTexts(form, model, acceptsBinary);
+                }
             }
-            byte[] recompressed = PackCodec.recompress(pack);
-            if (resumePoint != null && resumePoint.isPrefixOf(recompressed)) {
-                return recompressed;
-            }
+            return selectForm(form, decoded, resumePoint);
+        }
+
+        private byte[] compactTexts(byte[] recompressed, @Nullable TextModel model, boolean acceptsBinary) {
             byte[] binary = acceptsBinary ? DensePacks.encodeBinaryPack(recompressed) : null;
             if (binary != null) {
                 return binary;
             }
             return this == RECOMPRESSED ? recompressed : DensePacks.compactPack(recompressed, model);
+        }
+
+        /** Abbreviates {@code form} if {@code decoded} is given, unless the peer has the start of {@code form}. */
+        private static byte[] selectForm(byte[] form, @Nullable Pack decoded, @Nullable ResumePoint resumePoint) {
+            return decoded == null || isResumed(form, resumePoint)
+                    ? form
+                    : AbbreviatedPacks.abbreviatePack(form, decoded);
+        }
+
+        private static boolean isResumed(byte[] form, @Nullable ResumePoint resumePoint) {
+            return resumePoint != null && resumePoint.isPrefixOf(form);
         }
     }
 

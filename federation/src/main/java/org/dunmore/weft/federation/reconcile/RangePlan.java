@@ -378,7 +378,8 @@ final class RangePlan {
     }
 
     private int getMinRangeCount() {
-        return Math.ceilDiv(GapSize.LARGE_BYTES, streams.getEventBytes());
+        return Math.max(
+                PackSizes.getEfficientCount(local.room()), Math.ceilDiv(GapSize.LARGE_BYTES, streams.getEventBytes()));
     }
 
     private List<Source> listSources() {

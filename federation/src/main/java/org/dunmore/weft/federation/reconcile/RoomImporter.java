@@ -17,6 +17,7 @@ import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.AbbreviatedPacks;
 import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +101,7 @@ final class RoomImporter {
     }
 
     PackImport startImport(byte[] bytes) {
-        Pack pack = LivePackCodec.isLivePack(bytes) ? LivePackCodec.decode(bytes, room) : PackCodec.decode(bytes);
+        Pack pack = AbbreviatedPacks.decodePack(bytes, room);
         return new PackImport(context.rooms(), room, pack, context.trustRoot());
     }
 

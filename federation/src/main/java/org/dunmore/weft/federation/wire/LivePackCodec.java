@@ -151,7 +151,7 @@ public final class LivePackCodec {
             if (!codec.addExternalEvent(id.getPrefix()).equals(id)) {
                 return bytes;
             }
-            output.writeByte((int) (id.getPrefix() >>> Integer.SIZE)).writeInt((int) id.getPrefix());
+            writePrefix(id, output);
         }
         pack.entries().forEach(entry -> codec.encodeEntry(entry, acceptsBinary, output));
         return output.size() < bytes.length ? output.toByteArray() : bytes;
@@ -165,10 +165,7 @@ public final class LivePackCodec {
         LivePackCodec codec = new LivePackCodec(room);
         ByteReader input = new ByteReader(bytes, 2, bytes.length);
         List<EventId> externalIds = input.readList(
-                MAX_EXTERNAL_IDS,
-                "external ID count",
-                reader -> codec.addExternalEvent(
-                        (long) reader.readByte() << Integer.SIZE | Integer.toUnsignedLong(reader.readInt())));
+                MAX_EXTERNAL_IDS, "external ID count", reader -> codec.addExternalEvent(readPrefix(reader)));
         List<Pack.Entry> entries = new ArrayList<>();
         int weight = 0;
         while (entries.size() < bytes[0]) {
@@ -189,12 +186,24 @@ public final class LivePackCodec {
                 && entry.packedBody().erasure() == null;
     }
 
-    private EventId addExternalEvent(long idPrefix) {
+    static void writePrefix(EventId id, ByteWriter output) {
+        output.writeByte((int) (id.getPrefix() >>> Integer.SIZE)).writeInt((int) id.getPrefix());
+    }
+
+    static long readPrefix(ByteReader input) {
+        return (long) input.readByte() << Integer.SIZE | Integer.toUnsignedLong(input.readInt());
+    }
+
+    static StoredEvent getEventByPrefix(Room room, long idPrefix) {
         int position = room.findPositionByPrefix(idPrefix);
         if (position < 0) {
             throw new MalformedDataException("no event has the ID prefix " + Long.toHexString(idPrefix));
         }
-        StoredEvent event = room.getEvent(position);
+        return room.getEvent(position);
+    }
+
+    private EventId addExternalEvent(long idPrefix) {
+        StoredEvent event = getEventByPrefix(room, idPrefix);
         citedEvents.add(new LoggedEvent(room.getOrigin(event).getCertificate(), event));
         return event.getId();
     }

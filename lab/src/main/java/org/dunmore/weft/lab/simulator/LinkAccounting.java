@@ -12,7 +12,7 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.wire.LivePackCodec;
+import org.dunmore.weft.federation.wire.AbbreviatedPacks;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -93,8 +93,9 @@ public final class LinkAccounting {
         } else if (partialPack.writeBytes(chunk.bytes()).size() == chunk.packLength()) {
             partialPacks.remove(stream);
             byte[] bytes = expander.expandPack(stream, partialPack.toByteArray(), chunk);
-            Pack pack =
-                    LivePackCodec.isLivePack(bytes) ? decodeLivePack(stream, source, bytes) : PackCodec.decode(bytes);
+            Pack pack = AbbreviatedPacks.hasPrefixes(bytes)
+                    ? decodeLivePack(stream, source, bytes)
+                    : PackCodec.decode(bytes);
             if (pack != null) {
                 attributePack(stream.route, pack, bytes.length);
             }
@@ -119,7 +120,7 @@ public final class LinkAccounting {
 
     private static @Nullable Pack tryDecode(byte[] livePack, Room room) {
         try {
-            return LivePackCodec.decode(livePack, room);
+            return AbbreviatedPacks.decodePack(livePack, room);
         } catch (MalformedDataException _) {
             return null;
         }

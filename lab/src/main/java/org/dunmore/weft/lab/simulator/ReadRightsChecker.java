@@ -20,8 +20,8 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.federation.wire.AbbreviatedPacks;
 import org.dunmore.weft.federation.wire.Message;
-import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every pack that an honest server sends against the rights in docs/spec/protocol.md. */
@@ -129,11 +129,11 @@ final class ReadRightsChecker {
     /** An event outside {@code permittedKeys} must be in the past of a removal that the reader's announced tips lacked. */
     private void checkRestrictedPack(
             SimulatedServer source, ReaderKey reader, byte[] pack, Set<EventKey> permittedKeys) {
-        Set<EventKey> forbiddenKeys = PackCodec.decode(pack).entries().stream()
+        Room room = source.getRoom(reader.roomId);
+        Set<EventKey> forbiddenKeys = AbbreviatedPacks.decodePack(pack, room).entries().stream()
                 .map(entry -> new EventKey(entry.origin(), entry.sequence(), entry.timestamp()))
                 .filter(key -> !permittedKeys.contains(key))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        Room room = source.getRoom(reader.roomId);
         RemovalRule rule = new RemovalRule(source, room, reader.subscriber.getName());
         for (List<EventId> tips :
                 List.copyOf(announcements.getOrDefault(reader, Set.of())).reversed()) {
