@@ -23,8 +23,8 @@ public final class LogInbox {
     /** A key has the table, a class of records and a hash. One more byte marks {@link Entry#isWrittenAfterLoss}. */
     private static final int UNMARKED_KEY_BYTES = 1 + Integer.BYTES + 32;
 
-    /** The class of the entries and scopes of the {@link UndoLog}. They are merged first, because the merge of a row updates its entry. */
-    private static final int UNDO_CLASS = 2;
+    /** The class in which data format 8 stored some rows. */
+    private static final int FORMAT_8_CLASS = 2;
 
     /** {@code isWrittenAfterLoss} says that the replaced data wrote {@code record} after a loss that it knew of. */
     private record Entry(LogRecord record, boolean isWrittenAfterLoss) {}
@@ -92,7 +92,7 @@ public final class LogInbox {
             store.mergeRecord(entry.record, entry.isWrittenAfterLoss);
             store.delete(key);
         };
-        LogImport.updateRows(store, Table.LOG_INBOX.createKey(UNDO_CLASS), merger);
+        LogImport.updateRows(store, Table.LOG_INBOX.createKey(FORMAT_8_CLASS), merger);
         LogImport.updateRows(store, Table.LOG_INBOX.createKey(0), merger);
         chunkKeys.stream().limit(maxChunkCount).forEach(merger);
         return chunkKeys.size() > maxChunkCount;
@@ -109,14 +109,12 @@ public final class LogInbox {
     private static void addEntry(KeyValueStore target, Entry entry) {
         LogRecord record = entry.record;
         boolean isChunk = LogRecord.isChunk(record.key());
-        boolean isUndoRow =
-                Table.UNDO_LOG.containsKey(record.key()) || Table.PROVISIONAL_ACCOUNTS.containsKey(record.key());
         if (!isChunk || target.get(record.key()) == null) {
             byte[] encoded = record.encodeRecord();
             target.put(
                     Table.LOG_INBOX
                             .startKey()
-                            .writeInt(isChunk ? 1 : isUndoRow ? UNDO_CLASS : 0)
+                            .writeInt(isChunk ? 1 : 0)
                             .writeBytes(Sha256.hash(encoded))
                             .writeBytes(new byte[entry.isWrittenAfterLoss ? 1 : 0])
                             .toByteArray(),

@@ -65,7 +65,7 @@ public final class ReplicatedStore implements KeyValueStore {
     private final LogIndex index;
     private final WithheldRows withheldRows;
     private final ConsumedChunks consumedChunks;
-    private final UndoLog undoLog = new UndoLog(this);
+    private final AccountRows accountRows = new AccountRows(this);
     private final LongSupplier random;
     private final Map<Table, Consumer<byte[]>> listeners = new EnumMap<>(Table.class);
     private final Map<Table, Conflict.Resolver> resolvers = new EnumMap<>(Table.class);
@@ -100,7 +100,6 @@ public final class ReplicatedStore implements KeyValueStore {
             store.put(LATEST_IMPORT_KEY, new byte[0]);
         }
         new ImportedCredentials(this).addListeners();
-        setResolver(Table.UNDO_LOG, UndoLog::mergeEntries);
     }
 
     /** Records that this disk may be an old one, so that another import may have followed its own. */
@@ -137,7 +136,7 @@ public final class ReplicatedStore implements KeyValueStore {
     /** Returns whether the log records a deletion of the row {@code key}, as opposed to knowing nothing of it. */
     public boolean hasDeletion(byte[] key) {
         LogIndex.Entry entry = index.findEntry(key);
-        return entry != null && entry.isDeletion() && !undoLog.isReverted(key);
+        return entry != null && entry.isDeletion();
     }
 
     /** Returns the identity of the next write of the row {@code key} in this run. */
@@ -195,8 +194,8 @@ public final class ReplicatedStore implements KeyValueStore {
         return withheldRows;
     }
 
-    public UndoLog getUndoLog() {
-        return undoLog;
+    public AccountRows getAccountRows() {
+        return accountRows;
     }
 
     public LogCipher getCipher() {
@@ -274,11 +273,9 @@ public final class ReplicatedStore implements KeyValueStore {
             return false;
         }
         boolean authored = hasEarlierImport || (entry != null && entry.authored() && !isWrittenAfterLoss);
-        LogRecord reverted = undoLog.recordMerge(local, returned);
+
         byte[] value;
-        if (reverted != null) {
-            value = reverted.value();
-        } else if (Arrays.equals(local.value(), returned.value())
+        if (Arrays.equals(local.value(), returned.value())
                 || (hasEarlierImport && returned.version().isImported())) {
             value = local.value();
         } else {
@@ -286,12 +283,8 @@ public final class ReplicatedStore implements KeyValueStore {
                     ? resolveConflict(table, returned, true, local)
                     : resolveConflict(table, local, authored, returned);
         }
-        boolean changed = replaceRecord(
+        return replaceRecord(
                 createMergedRecord(key, version, returned.version(), value), authored || isWrittenAfterLoss);
-        if (changed && table == Table.UNDO_LOG) {
-            undoLog.updateRevertedRow(UndoLog.getRowKey(key));
-        }
-        return changed;
     }
 
     private byte @Nullable [] resolveConflict(Table table, LogRecord local, boolean authored, LogRecord returned) {
@@ -334,13 +327,7 @@ public final class ReplicatedStore implements KeyValueStore {
         return local.createSuccessor(returned, getWriterId());
     }
 
-    /** Writes {@code value} for the {@link UndoLog}, and reports the row as a returned one. */
-    void revertRow(byte[] key, byte @Nullable [] value) {
-        writeRow(key, value);
-        notifyListeners(key);
-    }
-
-    private void notifyListeners(byte[] key) {
+    void notifyListeners(byte[] key) {
         listeners.getOrDefault(findReplicatedTable(key), _ -> {}).accept(key);
     }
 
@@ -375,7 +362,7 @@ public final class ReplicatedStore implements KeyValueStore {
             throw new IllegalArgumentException("row of " + findReplicatedTable(key) + " has " + record.getRowBytes()
                     + " bytes; the limit is " + LogRecord.MAX_ROW_BYTES);
         }
-        undoLog.recordWrite(key, record.version());
+
         applyRecord(record, true);
     }
 

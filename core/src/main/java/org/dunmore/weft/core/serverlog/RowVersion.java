@@ -15,7 +15,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
  * @param importRank orders the imports, which gave versions to rows that had no record. A write inherits it
  * @param importDigest the hash of the imported value from which this version descends, or 0 if there is none
  */
-record RowVersion(List<RowWrite> writes, int importRank, long importDigest) {
+public record RowVersion(List<RowWrite> writes, int importRank, long importDigest) {
     static final int MAX_WRITER_COUNT = 16;
 
     /** The version of an absent row, or of one whose record was damaged. Any other version replaces it. */
@@ -27,7 +27,7 @@ record RowVersion(List<RowWrite> writes, int importRank, long importDigest) {
     /** The version of a row that an intact store held when its table became replicated. */
     static final RowVersion UPGRADED = new RowVersion(List.of(), 2, 0);
 
-    static RowVersion read(ByteReader reader) {
+    public static RowVersion read(ByteReader reader) {
         List<RowWrite> writes =
                 reader.readList(MAX_WRITER_COUNT, "writer count", in -> new RowWrite(in.readLong(), in.readVarlong()));
         int importRank = reader.readVarint();

@@ -1,27 +1,36 @@
 package org.dunmore.weft.server.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.serverlog.AccountRows;
+import org.dunmore.weft.core.serverlog.LogRecord;
 import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
-import org.dunmore.weft.core.serverlog.UndoLog;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.account.ProvisionalAccounts;
 import org.dunmore.weft.server.client.common.EditedFields;
+import org.dunmore.weft.server.client.common.JsonTable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -42,7 +51,7 @@ class ProvisionalAccountTest {
 
     @BeforeEach
     void addAccountAfterWipe() {
-        // The former holder is provisional too, so its undo log returns with its rows.
+        // The former holder is provisional too, so its scope returns with its rows.
         lost.gateway.logVerified = false;
         formerHolder = addUser(lost, "nurse");
         writeData(formerHolder, "former");
@@ -124,15 +133,14 @@ class ProvisionalAccountTest {
         assertFormerData(resetPassword());
     }
 
-    /** The replica's rows have the added account's values, and only its undo entries have the former holder's. */
     @ParameterizedTest
-    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    @CsvSource({"false,false", "false,true", "true,false"})
     void resetAfterAHealAndAWriteToARestoredDiskReturnsTheDataOfTheFormerHolder(
-            boolean areEntriesFirst, boolean writesDuringReturn) {
+            boolean isAccountFirst, boolean writesDuringReturn) {
         ApiFixture healed = healAndRestoreEarlierBackup();
         writeData(newcomer, "restored");
 
-        mergeRecords(healed, areEntriesFirst ? Table.UNDO_LOG::containsKey : ProvisionalAccountTest::isUserData);
+        mergeRecords(healed, isAccountFirst ? Table.ACCOUNTS::containsKey : ProvisionalAccountTest::isUserData);
         if (writesDuringReturn) {
             writeData(newcomer, "returning");
         }
@@ -143,13 +151,13 @@ class ProvisionalAccountTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void resetOnARestoredDiskBeforeTheSecondHealReturnsTheDataOfTheFormerHolder(boolean areEntriesFirst) {
+    void resetOnARestoredDiskBeforeTheSecondHealReturnsTheDataOfTheFormerHolder(boolean isAccountFirst) {
         ApiFixture healed = healAndRestoreEarlierBackup();
         server.pullFrom(lost, formerHolder.createRoom("{}"));
         User owner = resetPassword();
         owner.put(DATA_PATH + "final", "{'key':'owner'}").assertOk();
 
-        mergeRecords(healed, areEntriesFirst ? Table.UNDO_LOG::containsKey : ProvisionalAccountTest::isUserData);
+        mergeRecords(healed, isAccountFirst ? Table.ACCOUNTS::containsKey : ProvisionalAccountTest::isUserData);
         returnAllRecords(healed);
 
         assertFormerData(owner);
@@ -171,12 +179,12 @@ class ProvisionalAccountTest {
     /** The lost disk and the restored one have both written before any heal, so three versions of a row meet. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void resetAfterWritesToTwoDisksReturnsTheDataOfTheFormerHolder(boolean areEntriesFirst) {
+    void resetAfterWritesToTwoDisksReturnsTheDataOfTheFormerHolder(boolean isAccountFirst) {
         ApiFixture dead = writeBeforeAndAfterARestore();
 
-        if (areEntriesFirst) {
+        if (isAccountFirst) {
             mergeRecords(lost, _ -> true);
-            mergeRecords(dead, Table.UNDO_LOG::containsKey);
+            mergeRecords(dead, Table.ACCOUNTS::containsKey);
         } else {
             mergeRecords(dead, ProvisionalAccountTest::isUserData);
             mergeRecords(lost, _ -> true);
@@ -187,10 +195,7 @@ class ProvisionalAccountTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a row without its undo entry counts as the former holder's",
-            withExceptions = AssertionError.class)
-    void resetAfterWritesToTwoDisksReturnsTheDataOfTheFormerHolderIfTheEntriesReturnLast() {
+    void resetAfterWritesToTwoDisksReturnsTheDataOfTheFormerHolderIfTheAccountReturnsLast() {
         ApiFixture dead = writeBeforeAndAfterARestore();
 
         mergeRecords(lost, _ -> true);
@@ -201,13 +206,11 @@ class ProvisionalAccountTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a reset that returns from a replica reverts no row", withExceptions = AssertionError.class)
     void returnedResetDiscardsTheWritesToARestoredDisk() {
         assertFormerDataAfterReturnedReset(false);
     }
 
     @Test
-    @ExpectedToFail(value = "a reset that returns from a replica reverts no row", withExceptions = AssertionError.class)
     void returnedResetWithoutItsScopeDiscardsTheWritesToARestoredDisk() {
         assertFormerDataAfterReturnedReset(true);
     }
@@ -246,13 +249,11 @@ class ProvisionalAccountTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a registration has no undo log", withExceptions = AssertionError.class)
     void resetOfALockedRegistrationReturnsTheDataOfTheFormerHolder() {
         assertFormerDataAfterRegistration(false);
     }
 
     @Test
-    @ExpectedToFail(value = "a registration has no undo log", withExceptions = AssertionError.class)
     void resetOfAReactivatedRegistrationReturnsTheDataOfTheFormerHolder() {
         assertFormerDataAfterRegistration(true);
     }
@@ -296,9 +297,9 @@ class ProvisionalAccountTest {
         resetPassword().get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'newcomer'}");
     }
 
-    /** A replica returns records in any order, so both versions of a row can precede its undo entry. */
+    /** A replica returns records in any order, so both versions of a row can precede its account. */
     @Test
-    void resetDeletesNoRowWhoseMergeTheUndoLogHasMissed() {
+    void resetDeletesNoRowThatReturnsBeforeItsAccount() {
         formerHolder
                 .put(DATA_PATH + "m.secret_storage.default_key", "{'key':'latest'}")
                 .assertOk();
@@ -327,7 +328,6 @@ class ProvisionalAccountTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an empty disk cannot order two returned accounts", withExceptions = AssertionError.class)
     void resetAfterASecondWipeBeforeTheHealReturnsTheDataOfTheFormerHolder() {
         returnBothAccountsToAnEmptyDisk();
 
@@ -423,14 +423,102 @@ class ProvisionalAccountTest {
     }
 
     @Test
-    void confirmationKeepsTheLaterDataAndDeletesTheUndoLog() {
+    void confirmationKeepsTheLaterDataAndDeletesTheScope() {
         server.gateway.returnRecords(server, lost.store);
 
         ApiFixture.runOnLoop(() -> server.api.getAccounts().confirmHolder("nurse"));
 
         resetPassword().get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'newcomer'}");
-        ApiFixture.runOnLoop(() -> assertThat(List.of(Table.UNDO_LOG, Table.PROVISIONAL_ACCOUNTS))
-                .allMatch(table -> server.store.listKeys(table.createKey()).isEmpty()));
+        ApiFixture.runOnLoop(() -> assertThat(server.store.listKeys(Table.PROVISIONAL_ACCOUNTS.createKey()))
+                .isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void confirmationMergesTheDataOfBothAccounts(boolean precedesReturn) {
+        formerHolder.put(DATA_PATH + "former", "{'key':'outdated'}").assertOk();
+        ApiFixture outdated = new ApiFixture(lost, lost.copyStore());
+        formerHolder.put(DATA_PATH + "former", "{'key':'current'}").assertOk();
+        if (!precedesReturn) {
+            mergeRecords(outdated, _ -> true);
+        }
+
+        ApiFixture.runOnLoop(() -> server.api.getAccounts().confirmHolder("nurse"));
+        mergeRecords(outdated, _ -> true);
+        returnAllRecords(lost);
+
+        newcomer.get(DATA_PATH + "former").assertBody("{'key':'current'}");
+        newcomer.get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'newcomer'}");
+        assertThat(newcomer.get(DATA_PATH + "m.direct").assertOk().propertyNames())
+                .containsExactlyInAnyOrder("@former:camp.test", "@newcomer:camp.test");
+        assertThat(newcomer.get("/sync").assertOk().toString()).contains("current");
+    }
+
+    /** Each seed draws the losses of the added account's disk, and the order in which single records of all lost disks return. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void resetReturnsOnlyTheDataOfTheFormerHolderAfterAnyLossesInAnyOrder(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<ApiFixture> lostDisks = new ArrayList<>(List.of(lost));
+        for (int count = random.nextInt(3); count > 0; count--) {
+            lostDisks.add(writeBeforeAndAfterARestore());
+        }
+        if (random.nextBoolean()) {
+            lostDisks.add(server);
+            wipeServer();
+        }
+        ApiFixture.runOnLoop(() -> {
+            List<LogRecord> records = new ArrayList<>();
+            lostDisks.forEach(disk -> records.addAll(listRecords(disk)));
+            Collections.shuffle(records, random);
+            for (LogRecord record : records) {
+                server.gateway.replicatedStore.mergeRecord(record);
+                if (random.nextInt(20) == 0) {
+                    server.restartServer();
+                }
+            }
+        });
+        server.gateway.returnRecords(server, new MemoryStore());
+
+        User owner = resetPassword();
+
+        assertFormerData(owner);
+        assertThat(owner.get("/sync").assertOk().toString())
+                .contains("former")
+                .doesNotContain("newcomer", "restored", "@dead");
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("weft.account.seeds", 8));
+    }
+
+    @Test
+    void resetReturnsTheValuesOfAnUndoLogOfFormat8() {
+        ReplicatedStore log = server.gateway.replicatedStore;
+        ApiFixture.runOnLoop(() -> {
+            JsonTable accounts = new JsonTable(log, Table.ACCOUNTS);
+            accounts.put(
+                    requireNonNull(accounts.find(USER_ID))
+                            .put("unconfirmed", true)
+                            .without("account_id"),
+                    USER_ID);
+            AccountRows.TABLES.forEach(table -> log.listKeys(table.createKey()).forEach(log::delete));
+            long scopeId = requireNonNull(new JsonTable(log, Table.PROVISIONAL_ACCOUNTS).find("account", USER_ID))
+                    .get("scope_id")
+                    .longValue();
+            byte[] key = new JsonTable(log, Table.PROFILES).encodeKey(USER_ID);
+            log.put(key, "{\"displayname\":\"newcomer\"}".getBytes(UTF_8));
+            byte[] emptyVersion = {0, 0};
+            ByteWriter entry =
+                    new ByteWriter().writeLong(scopeId).writeBytes(emptyVersion).writeBoolean(true);
+            log.put(
+                    Table.UNDO_LOG.startKey().writeBytes(key).toByteArray(),
+                    entry.writeBytes("{\"displayname\":\"former\"}".getBytes(UTF_8))
+                            .toByteArray());
+            server.restartServer();
+        });
+
+        resetPassword().get("/profile/" + USER_ID + "/displayname").assertBody("{'displayname':'former'}");
     }
 
     @Test
@@ -580,11 +668,11 @@ class ProvisionalAccountTest {
                 .assertOk();
     }
 
-    /** Deletes the scopes and the undo log, as the server does once every replica has answered. */
+    /** Deletes the scopes, as the server does once every replica has answered. */
     private void deleteScope() {
         ReplicatedStore log = server.gateway.replicatedStore;
-        ApiFixture.runOnLoop(() -> List.of(Table.UNDO_LOG, Table.PROVISIONAL_ACCOUNTS)
-                .forEach(table -> log.listKeys(table.createKey()).forEach(log::delete)));
+        ApiFixture.runOnLoop(
+                () -> log.listKeys(Table.PROVISIONAL_ACCOUNTS.createKey()).forEach(log::delete));
     }
 
     private void restoreBackup(MemoryStore backup) {
@@ -618,7 +706,7 @@ class ProvisionalAccountTest {
     }
 
     private static boolean isUserData(byte[] key) {
-        return UndoLog.TABLES.stream().anyMatch(table -> table.containsKey(key));
+        return AccountRows.TABLES.stream().anyMatch(table -> table.containsKey(key));
     }
 
     private void returnBothAccountsToAnEmptyDisk() {
@@ -636,12 +724,17 @@ class ProvisionalAccountTest {
 
     /** Merges the rows of {@code source} whose keys pass {@code selectsKey}, as the records of a replica. */
     private void mergeRecords(ApiFixture source, Predicate<byte[]> selectsKey) {
-        ReplicatedStore log = source.gateway.replicatedStore;
-        ApiFixture.runOnLoop(() -> log.listDigests(RecordId.HEADER, RecordId.END, Integer.MAX_VALUE).keySet().stream()
-                .skip(1)
-                .map(id -> log.getCipher().openRecord(id, log.sealRecord(id)))
+        ApiFixture.runOnLoop(() -> listRecords(source).stream()
                 .filter(record -> selectsKey.test(record.key()))
                 .forEach(server.gateway.replicatedStore::mergeRecord));
+    }
+
+    private static List<LogRecord> listRecords(ApiFixture source) {
+        ReplicatedStore log = source.gateway.replicatedStore;
+        return log.listDigests(RecordId.HEADER, RecordId.END, Integer.MAX_VALUE).keySet().stream()
+                .skip(1)
+                .map(id -> log.getCipher().openRecord(id, log.sealRecord(id)))
+                .toList();
     }
 
     private User suspendAndReactivate() {

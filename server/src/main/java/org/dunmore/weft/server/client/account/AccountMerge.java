@@ -37,7 +37,8 @@ final class AccountMerge {
             grantIds.remove(0);
         }
         ObjectNode converted = AccountState.ACTIVE.writeTo(account.deepCopy());
-        return LegacyReactivation.mergeFields(converted, account.retain("user_id", GRANT_IDS))
+        return AccountIds.copyFields(
+                        converted, LegacyReactivation.mergeFields(converted, account.retain("user_id", GRANT_IDS)))
                 .put(GRANT_LOG_ID, logId);
     }
 
@@ -64,7 +65,9 @@ final class AccountMerge {
                 Devices.replaceLoginEpoch(preferred);
             }
         }
-        return LegacyReactivation.mergeFields(state.writeTo(other.deepCopy()), state.writeTo(preferred));
+        ObjectNode merged =
+                LegacyReactivation.mergeFields(state.writeTo(other.deepCopy()), state.writeTo(preferred.deepCopy()));
+        return AccountIds.mergeFields(merged, preferred, other, authored && isUnverified);
     }
 
     /** Two versions with a common grant descend from the same creation of the account. */

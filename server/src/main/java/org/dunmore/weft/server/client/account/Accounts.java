@@ -19,6 +19,8 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.serverlog.AccountRows;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
@@ -27,6 +29,7 @@ import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
 import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.migration.UndoLogMigration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +52,7 @@ public final class Accounts {
     private final ServerContext context;
     private final Devices devices;
     private final ReplicatedTable accounts;
+    private final AccountRows accountRows;
     private final PasswordHasher hasher;
     private final CredentialCutoff cutoff;
     private final Map<String, AccountState> statesByUser = new TreeMap<>();
@@ -64,6 +68,7 @@ public final class Accounts {
         this.context = context;
         this.devices = devices;
         accounts = new ReplicatedTable(context, Table.ACCOUNTS);
+        accountRows = context.gateway().getReplicatedStore().getAccountRows();
         hasher = new PasswordHasher(context.eventLoop());
         cutoff = new CredentialCutoff(context);
         unverifiedAccounts = new UnverifiedAccounts(context);
@@ -73,7 +78,13 @@ public final class Accounts {
         // The sender of a service has no row until it needs one, so that an empty disk writes none over a lost one.
         listServices()
                 .forEach(service -> statesByUser.put(service.getSenderId(context.serverName()), AccountState.ACTIVE));
-        accounts.forEachLocal(this::cacheAccount);
+        accounts.forEachLocal(account -> {
+            cacheAccount(account);
+            accountRows.initializeSelection(account.get("user_id").stringValue(), AccountIds.getId(account));
+        });
+        migrateUndoLog();
+        AccountRows.TABLES.forEach(
+                table -> context.gateway().getReplicatedStore().addListener(table, this::handleReturnedRow));
         accounts.setResolver((preferred, other, authored) -> AccountMerge.mergeAccounts(
                 preferred,
                 other,
@@ -84,8 +95,44 @@ public final class Accounts {
         context.rooms().setEndedPositionFinder(this::findLastEndedPosition);
     }
 
+    /** Only an unconfirmed account is known to share its rows with another holder. */
+    private void migrateUndoLog() {
+        ReplicatedStore store = context.gateway().getReplicatedStore();
+        for (String userId : listUserIds()) {
+            Long scopeId = provisionalAccounts.findScopeId(userId);
+            if (scopeId != null
+                    && devices.isUnconfirmed(userId)
+                    && accountRows.getSelectedOwner(userId).equals(userId)) {
+                storeAccount(AccountIds.assignNewId(getAccount(userId), context), null);
+                UndoLogMigration.separateRows(store, userId, scopeId);
+            }
+        }
+        UndoLogMigration.deleteEntries(store);
+    }
+
+    private void handleReturnedRow(byte[] key) {
+        String owner = AccountRows.readOwner(key);
+        String userId = AccountRows.getUserId(owner);
+        if (!owner.equals(accountRows.getSelectedOwner(userId))
+                && AccountIds.inheritsId(getAccount(userId), AccountRows.getAccountId(owner))) {
+            accountRows.inheritRow(key);
+        }
+    }
+
+    /** Selects the data of {@code account}, and merges into it what it inherits. */
+    private void selectData(ObjectNode account) {
+        String userId = account.get("user_id").stringValue();
+        accountRows.selectAccount(userId, AccountIds.getId(account));
+        if (AccountIds.isInheriting(account)) {
+            accountRows.listStoredIds(userId).stream()
+                    .filter(accountId -> AccountIds.inheritsId(account, accountId))
+                    .forEach(accountId -> accountRows.inheritRows(userId, accountId));
+        }
+    }
+
     private void handleReturnedAccount(String userId) {
         cacheAccount(getAccount(userId));
+        selectData(getAccount(userId));
         if (statesByUser.get(userId) == AccountState.DEACTIVATED || reactivationsByUser.containsKey(userId)) {
             deactivationListener.run();
         }
@@ -138,9 +185,11 @@ public final class Accounts {
         requireUnreserved(userId, null);
         requireUnused(userId);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenApply(passwordHash -> {
-            ObjectNode account = AccountMerge.addGrant(createAccount(userId), devices.getLogId())
+            ObjectNode account = AccountMerge.addGrant(
+                            AccountIds.assignNewId(createAccount(userId), context), devices.getLogId())
                     .put(AccountMerge.ADDED, true);
-            if (context.rooms().getRooms().stream().anyMatch(room -> hasOwnMemberEvent(userId, room))) {
+            if (!accountRows.listStoredIds(userId).isEmpty()
+                    || context.rooms().getRooms().stream().anyMatch(room -> hasOwnMemberEvent(userId, room))) {
                 account.put(AccountMerge.UNCONFIRMED, true);
             }
             insertUser(account, isTemporary ? passwordHash.put(TEMPORARY, true) : passwordHash);
@@ -170,9 +219,12 @@ public final class Accounts {
                     "user " + userId + " is locked; \"weft user reset-password\" gives the account to its owner");
         }
         if (accounts.containsLocal(userId)) {
-            storeAccount(getAccount(userId).without(List.of(AccountMerge.ADDED, AccountMerge.UNCONFIRMED)), null);
+            storeAccount(
+                    AccountIds.markInheriting(getAccount(userId))
+                            .without(List.of(AccountMerge.ADDED, AccountMerge.UNCONFIRMED)),
+                    null);
         }
-        assignHolder(userId, false);
+        recordHolder(userId);
         return userId;
     }
 
@@ -220,20 +272,24 @@ public final class Accounts {
                     granted.put(AccountMerge.ADDED, true);
                 }
             } else {
-                assignHolder(userId, account.has(AccountMerge.UNCONFIRMED));
+                if (AccountIds.hasPredecessor(account)) {
+                    AccountIds.discardId(granted, context);
+                }
+                if (account.has(AccountMerge.LOCKED)
+                        || AccountIds.hasPredecessor(account)
+                        || provisionalAccounts.mayHolderReturn()) {
+                    AccountIds.markInheriting(granted);
+                }
+                recordHolder(userId);
             }
             storeAccount(granted, passwordHash);
             devices.deleteAllDevices(userId);
         });
     }
 
-    /** Records the operator's choice of the holder. With {@code revertsWrites}, the added account's data is discarded. */
-    private void assignHolder(String userId, boolean revertsWrites) {
-        if (revertsWrites) {
-            provisionalAccounts.revertWrites(userId);
-        } else {
-            provisionalAccounts.commitWrites(userId);
-        }
+    /** Records that the operator has named the holder of {@code userId}. */
+    private void recordHolder(String userId) {
+        provisionalAccounts.removeAccount(userId);
         unverifiedAccounts.removeUser(userId);
     }
 
@@ -432,7 +488,7 @@ public final class Accounts {
 
     /** Creates an account for a client. Nobody can log in to it again if {@code passwordHash} is null. */
     void registerUser(String userId, @Nullable ObjectNode passwordHash) {
-        insertUser(createAccount(userId), passwordHash);
+        insertUser(AccountIds.assignNewId(createAccount(userId), context), passwordHash);
         unverifiedAccounts.recordRegistration(userId);
     }
 
@@ -487,7 +543,7 @@ public final class Accounts {
             if (account.has(AccountMerge.ADDED)) {
                 storeAccount(account.put(AccountMerge.UNCONFIRMED, true), null);
             } else {
-                storeAccount(account.put(AccountMerge.LOCKED, true), null);
+                storeAccount(AccountIds.markPredecessor(account).put(AccountMerge.LOCKED, true), null);
                 devices.deleteAllDevices(event.getSender());
             }
         }
@@ -531,6 +587,7 @@ public final class Accounts {
         String userId = account.get("user_id").stringValue();
         accounts.put(passwordHash == null ? account : account.set(AccountMerge.PASSWORD_HASH, passwordHash), userId);
         cacheAccount(account);
+        selectData(account);
     }
 
     private ObjectNode getAccount(String userId) {

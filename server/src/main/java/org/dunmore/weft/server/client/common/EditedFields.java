@@ -40,13 +40,13 @@ public final class EditedFields {
     private final KeyValueStore store;
     private final ReplicatedStore replicatedStore;
     private final ServerLogGate serverLog;
-    private final JsonTable rows;
+    private final ReplicatedTable rows;
 
     public EditedFields(ServerContext context, Table table) {
         store = context.store();
         replicatedStore = context.gateway().getReplicatedStore();
         serverLog = context.gateway().getServerLog();
-        rows = new JsonTable(store, table);
+        rows = new ReplicatedTable(context, table);
         serverLog.addCompletionListener(() -> {
             if (!serverLog.mayRowsReturn()) {
                 store.listKeys(createKey()).forEach(store::delete);
@@ -57,11 +57,6 @@ public final class EditedFields {
     /** Deletes the edits of a backup, which precede the loss that its restore repairs. */
     public static void deleteEdits(KeyValueStore restored) {
         restored.listKeys(KEY_PREFIX).forEach(restored::delete);
-    }
-
-    /** Deletes the edits of the rows whose keys start with {@code rowKeyPrefix}. */
-    public static void deleteEdits(KeyValueStore store, byte[] rowKeyPrefix) {
-        store.listKeys(addKeyPrefix(rowKeyPrefix)).forEach(store::delete);
     }
 
     /** Copies the edits of the data that a restore replaces, whose rows it keeps. */
@@ -83,7 +78,7 @@ public final class EditedFields {
     /** Records that a user has set or deleted the fields {@code names} of the row {@code key}, even if to their present values. Call it before the row's write. */
     public void recordEdits(Collection<String> names, String... key) {
         if (serverLog.mayRowsReturn()) {
-            SequencedMap<Integer, RowWrite> writesByHash = readEdits(key);
+            SequencedMap<Integer, RowWrite> writesByHash = readEdits(createKey(key));
             RowWrite nextWrite = replicatedStore.getNextWrite(rows.encodeKey(key));
             names.forEach(name -> writesByHash.putLast(name.hashCode(), nextWrite));
             while (writesByHash.size() > MAX_FIELD_COUNT) {
@@ -101,11 +96,11 @@ public final class EditedFields {
      * edits, as after an undetected rollback, each field of {@code preferred} counts as edited, and none as deleted.
      */
     public ObjectNode mergeFields(ObjectNode preferred, ObjectNode other, Conflict conflict) {
-        String[] key = JsonTable.decodeKey(conflict.key());
+        byte[] key = addKeyPrefix(conflict.key());
         Map<Integer, RowWrite> writesByHash = readEdits(key);
         writesByHash.values().removeIf(conflict.precedesOther());
         Set<Integer> hashes = writesByHash.keySet();
-        Predicate<String> isEdited = hasEdits(key) ? name -> hashes.contains(name.hashCode()) : preferred::has;
+        Predicate<String> isEdited = store.get(key) != null ? name -> hashes.contains(name.hashCode()) : preferred::has;
         // A client that has sent a field of the lost version knew that version, and so has removed its other fields.
         boolean replacesOther = hashes.contains(WHOLE_VALUE.hashCode())
                 && preferred.propertyNames().stream()
@@ -127,9 +122,9 @@ public final class EditedFields {
         return merged;
     }
 
-    private SequencedMap<Integer, RowWrite> readEdits(String... key) {
+    private SequencedMap<Integer, RowWrite> readEdits(byte[] editsKey) {
         SequencedMap<Integer, RowWrite> writesByHash = new LinkedHashMap<>();
-        ByteReader in = new ByteReader(Objects.requireNonNullElse(store.get(createKey(key)), new byte[0]));
+        ByteReader in = new ByteReader(Objects.requireNonNullElse(store.get(editsKey), new byte[0]));
         while (in.getRemaining() > 0) {
             writesByHash.put(in.readInt(), new RowWrite(in.readLong(), in.readVarlong()));
         }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.serverlog.AccountRows;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
@@ -63,7 +63,7 @@ final class LocalKeys {
     List<String> listUserIds() {
         return Stream.of(Table.DEVICE_KEYS, Table.CROSS_SIGNING_KEYS)
                 .flatMap(table -> context.store().streamKeys(table.createKey()))
-                .map(key -> new ByteReader(key, 1, key.length).readTrustedString())
+                .map(key -> AccountRows.getUserId(AccountRows.readOwner(key)))
                 .distinct()
                 .toList();
     }

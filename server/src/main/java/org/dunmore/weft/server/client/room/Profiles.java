@@ -15,6 +15,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.serverlog.AccountRows;
 import org.dunmore.weft.core.serverlog.Conflict;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
@@ -84,7 +85,7 @@ public final class Profiles {
         if (preferred == null || other == null || !conflict.authored()) {
             return preferred;
         }
-        String userId = JsonTable.decodeKey(conflict.key())[0];
+        String userId = AccountRows.getUserId(AccountRows.readOwner(conflict.key()));
         ObjectNode profile = JsonTable.decodeValue(preferred);
         ObjectNode otherProfile = JsonTable.decodeValue(other);
         ObjectNode merged = edits.mergeFields(profile, otherProfile, conflict);
