@@ -762,13 +762,6 @@ public final class Node implements Protocol, RoomGateway {
                 case Message.RoomDigests digests -> roomComparison.handleDigests(connection, digests);
                 case RemovalHint hint -> removalSearch.handleHint(connection, hint);
                 case Message.ErasureRequest request -> requireNonNull(eraser).handleRequest(connection, request);
-                case Message.ProofListRequest request -> {
-                    return requireNonNull(eraser).handleListRequest(connection, request);
-                }
-                case Message.ErasureReceipt notice
-                when !notice.settled() && notice.proof() != null -> {
-                    return requireNonNull(eraser).handleNotice(connection, notice);
-                }
                 case Message.Pull pull -> {
                     return pulls.handleMessage(connection, pull);
                 }

@@ -12,8 +12,6 @@ import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
-import org.dunmore.weft.federation.wire.Message.InviteRedaction;
-import org.dunmore.weft.federation.wire.Message.ProofListRequest;
 import org.dunmore.weft.federation.wire.ReceiptMessage;
 import org.dunmore.weft.federation.wire.ReportMessage;
 import org.dunmore.weft.federation.wire.RoomVersionFeatures;
@@ -25,9 +23,6 @@ import org.dunmore.weft.federation.wire.RoomVersionFeatures;
 public interface Protocol {
     /** The TLS application protocol name, which carries the wire format version. */
     String APPLICATION_PROTOCOL = "weft/3";
-
-    /** The feature of a server that takes an unsettled {@link Message.ErasureReceipt} with a proof as a notice. */
-    String PROOF_NOTICES_FEATURE = "proof-notices";
 
     /** The feature of a server that takes invites and their rooms from the mailbox. */
     String MAILED_INVITES_FEATURE = "mailed-invites";
@@ -50,8 +45,6 @@ public interface Protocol {
             ReceiptMessage.SEEN_FEATURE,
             MediaMessage.PathQuery.FEATURE,
             ReportMessage.FEATURE,
-            ProofListRequest.FEATURE,
-            InviteRedaction.FEATURE,
             Message.RoomDigests.FEATURE,
             Message.DirectoryDigest.BUCKETS_FEATURE,
             Message.Pull.FEATURE,
@@ -59,8 +52,7 @@ public interface Protocol {
             Message.Pull.REDACTIONS_FEATURE,
             Message.RangeRequest.FEATURE,
             Message.InviteReport.FEATURE,
-            Message.InviteDecline.FEATURE,
-            PROOF_NOTICES_FEATURE);
+            Message.InviteDecline.FEATURE);
 
     /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */
     int MAX_FRAME_BYTES = 512 * 1024;

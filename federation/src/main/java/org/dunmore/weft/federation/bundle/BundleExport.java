@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Produces the bytes of one bundle, a record at a time. */
 public final class BundleExport {
-    static final int MAX_RECEIPTS_PER_RECORD = 1024;
 
     /**
      * What the bundle holds so far. {@code inviteCount} includes updates and withdrawals.
@@ -85,15 +84,7 @@ public final class BundleExport {
                         bundles.directory.listRecords().stream())
                 .gather(Gatherers.windowFixed(DirectoryRecords.MAX_RECORDS))
                 .forEach(batch -> records.add(BundleRecord.fromMessage(new DirectoryRecords(batch))));
-        bundles.receipts.listOwnAnswers(serverName).stream()
-                .gather(Gatherers.windowFixed(MAX_RECEIPTS_PER_RECORD))
-                .forEach(batch -> {
-                    ByteWriter payload = new ByteWriter();
-                    batch.forEach(payload::writeBytes);
-                    records.add(new BundleRecord(BundleRecord.RECEIPTS, payload.toByteArray()));
-                });
-        InviteBundles.Contents invites = bundles.inviteBundles.collectContents(
-                serverName, message -> bundles.receipts.findPeerAnswer(serverName, message));
+        InviteBundles.Contents invites = bundles.inviteBundles.collectContents(serverName);
         invites.messages().forEach(message -> records.add(BundleRecord.fromMessage(message)));
         inviteCount = invites.inviteCount();
     }

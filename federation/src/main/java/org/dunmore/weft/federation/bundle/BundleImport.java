@@ -9,28 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
-import org.dunmore.weft.core.crypto.Sha256;
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
-import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.state.StateGraph;
-import org.dunmore.weft.core.view.Memberships;
-import org.dunmore.weft.federation.invite.InviteBundles;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -80,9 +68,6 @@ public final class BundleImport {
     /** The listed rooms, without those that are only staged. */
     private final Set<RoomId> listedRoomIds = new LinkedHashSet<>();
 
-    /** The rooms whose invites were pending when an earlier release wrote the bundle. They may have ended since. */
-    private final Set<RoomId> invitedRoomIds = new LinkedHashSet<>();
-
     private @Nullable String writerName;
 
     /** The ID of this server's data loss that the writer knew of. */
@@ -102,7 +87,7 @@ public final class BundleImport {
     private @Nullable String failure;
     private boolean ended;
 
-    /** Whether the writer has asked for invite reports, which shows that it writes them too. */
+    /** Whether the writer has asked for invite reports, as every release since 0.4.0 does before its rooms. */
     private boolean hasInviteRequest;
 
     private int roomCount;
@@ -192,13 +177,6 @@ public final class BundleImport {
                 applyRoomList(writer, payload.readList(MAX_ROOMS, "room count", RoomId::read));
             case BundleRecord.MESSAGE, BundleRecord.OPTIONAL_PULL ->
                 applyMessage(writer, MessageCodec.decode(record.payload()));
-            case BundleRecord.RECEIPTS -> {
-                if (payload.getRemaining() > BundleExport.MAX_RECEIPTS_PER_RECORD * (Sha256.BYTES + 1)) {
-                    throw new MalformedDataException(
-                            "a record has over " + BundleExport.MAX_RECEIPTS_PER_RECORD + " receipts");
-                }
-                bundles.receipts.storePeerAnswers(writer, payload);
-            }
             case BundleRecord.PACK -> startPack(writer, record.payload());
             case BundleRecord.RECOVERY_REQUEST -> applyRecoveryRequest(writer, payload.readLong());
             case BundleRecord.RECOVERY_RESPONSE -> answeredLossId = payload.readLong();
@@ -253,6 +231,10 @@ public final class BundleImport {
      * then hold all of it. Any other writer may hold a room that it regards this server as having no right to.
      */
     private void applyRoomList(String writer, List<RoomId> roomIds) {
+        if (!hasInviteRequest) {
+            throw new MalformedDataException(
+                    "the bundle is from a release before 0.4.0; upgrade " + writer + " and write it again");
+        }
         if (roomCount > 0) {
             throw new MalformedDataException("the bundle has a second room list");
         }
@@ -277,13 +259,6 @@ public final class BundleImport {
             }
             case Message.InviteReport report -> countInvite(bundles.inviteBundles.applyReport(writer, report));
             case Message.InviteDecline decline -> bundles.inviteBundles.applyDecline(decline);
-            case Message.InviteMessage invite
-            when !hasInviteRequest -> {
-                countInvite(bundles.receipts.applyOnce(writer, message));
-                if (InviteBundles.isPendingInvite(message) && invitedRoomIds.size() < MAX_ROOMS) {
-                    invitedRoomIds.add(invite.roomId());
-                }
-            }
             case ErasureRequest request -> {
                 finishRoom();
                 bundles.erasureReceipts.storeReceipt(
@@ -291,7 +266,7 @@ public final class BundleImport {
             }
             case ErasureReceipt receipt -> bundles.eraser.get().applyReceipt(writer, receipt);
             case Message.Mailbox mail -> bundles.mailbox.get().applyBundleMessage(mail.body());
-            case Message.ProofList page -> bundles.eraser.get().applyProofPage(page);
+
             case Message.ReadReceipts receipts -> {
                 finishRoom();
                 bundles.readReceipts.applyBundleMessage(writer, receipts);
@@ -313,7 +288,7 @@ public final class BundleImport {
                     throw new MalformedDataException("room " + heads.roomId() + " is repeated or not in the room list");
                 }
                 currentRoom = heads;
-                if (isForInvitee(writer, heads)) {
+                if (isForInvitee(heads.roomId())) {
                     stagedRoom = bundles.stagedRooms.startRoom(writer, heads);
                     listedRoomIds.remove(heads.roomId());
                 }
@@ -329,63 +304,10 @@ public final class BundleImport {
                 _ -> bundles.holdings.holdsPowerEvents(room, requireNonNull(writerName)));
     }
 
-    /** An earlier release marks no room. After a data loss, its room may also be one that this server has joined. */
-    private boolean isForInvitee(String writer, Message.Heads heads) {
-        RoomId roomId = heads.roomId();
+    private boolean isForInvitee(RoomId roomId) {
         Room room = bundles.context.rooms().findRoom(roomId);
-        if (room != null && room.getServers().getAdmittingServers().contains(bundles.context.getServerName())) {
-            return false;
-        }
-        return hasInviteRequest
-                ? precedesInvitedRoom
-                : repeatedHeads == null
-                        && (invitedRoomIds.contains(roomId)
-                                || bundles.inviteBundles.hasPendingReport(writer, roomId)
-                                || (room != null && holdsAllLeaves(room, heads.heads())))
-                        && !(bundles.recovery.mayLackEvents(roomId) && mayReturnOwnEvents(room, heads.heads()));
-    }
-
-    /**
-     * Returns whether each local user who has joined {@code room} has left it, and {@code heads} cover those leaves. No merge
-     * undoes a leave, so their writer cannot regard this server as a member.
-     */
-    private boolean holdsAllLeaves(Room room, List<Head> heads) {
-        EventSet heldEvents = new EventSet(room);
-        for (Head head : heads) {
-            int position = room.findPosition(head.id());
-            if (position >= 0) {
-                heldEvents.add(room.getEvent(position));
-            }
-        }
-        StateGraph graph = room.getStateGraph();
-        List<String> userIds = IntStream.range(0, graph.getCommittedEventCount())
-                .mapToObj(graph::getEvent)
-                .filter(event -> event.getMembership() == Membership.JOIN)
-                .map(StateEvent::getStateKey)
-                .filter(userId -> Identifiers.isUserOfServer(userId, bundles.context.getServerName()))
-                .distinct()
-                .toList();
-        return !userIds.isEmpty()
-                && userIds.stream().allMatch(userId -> {
-                    StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
-                    StateEvent departure = member == null ? null : Memberships.findDeparture(member);
-                    StoredEvent leave = departure == null ? null : room.getEvent(departure.getPosition());
-                    return leave != null && leave.getSender().equals(userId) && heldEvents.contains(leave);
-                });
-    }
-
-    /** A key that the directory does not assign to another server may be a former key of this one. */
-    private boolean mayReturnOwnEvents(@Nullable Room room, List<Head> heads) {
-        Set<ServerKey> otherKeys = bundles.directory.getPeers().stream()
-                .map(Peer::getName)
-                .filter(name -> !name.equals(bundles.context.getServerName()))
-                .flatMap(name -> Stream.ofNullable(bundles.directory.findCertificate(name)))
-                .map(ServerCertificate::key)
-                .collect(Collectors.toSet());
-        return heads.size() == Head.MAX_COUNT
-                || heads.stream()
-                        .anyMatch(head -> !otherKeys.contains(head.origin())
-                                && (room == null || room.findPosition(head.id()) < 0));
+        return precedesInvitedRoom
+                && (room == null || !room.getServers().getAdmittingServers().contains(bundles.context.getServerName()));
     }
 
     private void countInvite(@Nullable InviteStatus status) {

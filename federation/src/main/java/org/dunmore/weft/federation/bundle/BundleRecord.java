@@ -10,7 +10,7 @@ record BundleRecord(int type, byte[] payload) {
     static final int WRITER = 1;
     static final int ROOM_LIST = 2;
     static final int MESSAGE = 3;
-    static final int RECEIPTS = 4;
+    // The type 4 is reserved.
     static final int PACK = 5;
     static final int END = 6;
     static final int RECOVERY_REQUEST = 7;

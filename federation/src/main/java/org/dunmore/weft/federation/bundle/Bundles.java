@@ -30,7 +30,7 @@ public final class Bundles {
     final KnownHoldings holdings;
     final StagedRooms stagedRooms;
     final UnjoinedRooms unjoinedRooms;
-    final InviteReceipts receipts;
+
     final InviteBundles inviteBundles;
     final Pulls pulls;
     final ReceiptExchange readReceipts;
@@ -68,7 +68,6 @@ public final class Bundles {
         unjoinedRooms = new UnjoinedRooms(context, replicator, invites, recovery, holdings);
         stagedRooms = new StagedRooms(context, replicator, holdings, invites, eraser);
         invites.addListener(_ -> stagedRooms.scheduleSweep());
-        receipts = new InviteReceipts(context.store(), inviteBundles);
     }
 
     /**

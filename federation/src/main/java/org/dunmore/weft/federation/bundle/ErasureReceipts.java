@@ -10,7 +10,7 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 
 /** This server's answers to the erasure requests that bundles carried. Each later bundle for the requester has them. */
 final class ErasureReceipts {
-    /** Follows the key spaces of {@link InviteReceipts} in their table. */
+    /** The key spaces 0 and 1 of the table are reserved: data format 8 kept answers to invites there. */
     private static final int KEY_SPACE = 2;
 
     private final KeyValueStore store;

@@ -236,9 +236,6 @@ public final class StagedRooms {
                 .filter(room -> !roomIdsByWriter
                         .computeIfAbsent(room.writerName, invites.getBundles()::listInvitedRoomIds)
                         .contains(room.heads.roomId()))
-                // Release 0.3.0 reports only its own users' invites, but writes the room for any.
-                .filter(room -> context.rooms().findRoom(room.heads.roomId()) == null
-                        || !invites.listInvitedRoomIds().contains(room.heads.roomId()))
                 .forEach(this::deleteRoom);
     }
 

@@ -37,8 +37,6 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
-import org.dunmore.weft.federation.wire.Message.ProofList;
-import org.dunmore.weft.federation.wire.Message.ProofListRequest;
 import org.dunmore.weft.federation.wire.Message.PullSubject;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +54,6 @@ public final class Eraser {
     /** How long a peer's mere claim of a backlog can postpone the publication of a proof that already exists. */
     private static final long MAX_BACKLOG_WAIT_MILLIS = 20_000;
 
-    /** Covers the verification of a certificate and a signature, and a write. */
-    private static final long NOTICE_COST = 200;
-
     private static final int MAX_DELETIONS_PER_SLICE = 1024;
 
     private final NodeContext context;
@@ -75,7 +70,7 @@ public final class Eraser {
     private final ProofSigner signer;
     private @Nullable ForgottenRoomDeleter roomDeleter;
     private final ReceivedProofs receivedProofs;
-    private final LegacyNotices notices;
+    private final BundleNotices notices;
     private final ExpiryPulls expiryPulls;
 
     /** The queued events of {@link #republisher} whose proof only this server has, and which therefore skip its delay. */
@@ -126,7 +121,7 @@ public final class Eraser {
         receivedProofs = new ReceivedProofs(context, republisher, permitsCleanup);
         ProofIndex index = new ProofIndex(context);
         ProofAnnouncer announcer = new ProofAnnouncer(context, pulls, jobs, index, views, topLevelServers);
-        notices = new LegacyNotices(context, gateway, outbox, jobs, index, announcer);
+        notices = new BundleNotices(context, index, announcer);
         RedactionPulls redactionPulls = new RedactionPulls(
                 context,
                 gateway,
@@ -136,7 +131,7 @@ public final class Eraser {
                 new RedactionAnnouncer(context, pulls, jobs, views, topLevelServers, confirmer, announcer),
                 storageAvailable);
         redactionPulls.startPulling();
-        new ProofPulls(context, gateway, pulls, jobs, index, announcer, receivedProofs, notices, timeouts)
+        new ProofPulls(context, gateway, pulls, jobs, index, announcer, receivedProofs, timeouts)
                 .startPulling(redactionPulls::requestPulls);
         announcer.startAnnouncing();
         ReissueReview review = new ReissueReview(context, gateway, views, signer, jobs);
@@ -246,21 +241,6 @@ public final class Eraser {
         return signer.answerRequest(requesterName, request, holdsPowerEvents);
     }
 
-    /** Erases the target of the proof in {@code notice}, answers once that is durable, and returns the cost. */
-    public long handleNotice(Connection connection, ErasureReceipt notice) {
-        if (applyNotice(notice)) {
-            Room room = context.rooms().findRoom(notice.roomId());
-            // A missing target can still arrive with this server's removal, from a member that lacks the proof.
-            boolean isSettled = room == null
-                    || room.findPosition(notice.eventId()) >= 0
-                    || !(room.getServers().isJoined(context.getServerName()) || gateway.hasPendingEvents(room.getId()));
-            context.scheduler()
-                    .runAfterSync(() -> connection.sendMessage(
-                            new ErasureReceipt(notice.roomId(), notice.eventId(), isSettled, null)));
-        }
-        return NOTICE_COST;
-    }
-
     private boolean applyNotice(ErasureReceipt notice) {
         return receivedProofs.applyProofs(
                 notice.roomId(), List.of(new ProofEntry(notice.eventId(), requireNonNull(notice.proof()))));
@@ -269,17 +249,6 @@ public final class Eraser {
     /** Passes {@code consumer} some notices for {@code serverName}. Returns the next {@code cursor}, or 0 at the end. */
     public int readNotices(Room room, String serverName, int cursor, Consumer<ErasureReceipt> consumer) {
         return notices.readNotices(new PullTarget(room.getId(), serverName), cursor, consumer);
-    }
-
-    /** Answers {@code request} of an earlier release, and returns the cost. */
-    public long handleListRequest(Connection connection, ProofListRequest request) {
-        connection.sendMessage(notices.answerListRequest(connection.getPeer().getName(), request));
-        return ProofIndex.PAGE_COST;
-    }
-
-    /** Erases the stored targets of {@code page}, from a bundle of an earlier release. */
-    public void applyProofPage(ProofList page) {
-        receivedProofs.applyProofs(page.roomId(), page.proofs());
     }
 
     /** Returns the requests that {@code originName} has not answered. After a start, all are known once {@link #isIdle}. */

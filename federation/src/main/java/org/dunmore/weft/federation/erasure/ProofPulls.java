@@ -51,7 +51,7 @@ final class ProofPulls implements PullTopic {
     private final ProofIndex index;
     private final ProofAnnouncer announcer;
     private final ReceivedProofs receivedProofs;
-    private final LegacyNotices legacyNotices;
+
     private final TopLevelTimeouts timeouts;
     private final Alarm idleAlarm;
     private final Map<RoomId, Long> lastAppendMillis = new LinkedHashMap<>();
@@ -66,7 +66,6 @@ final class ProofPulls implements PullTopic {
             ProofIndex index,
             ProofAnnouncer announcer,
             ReceivedProofs receivedProofs,
-            LegacyNotices legacyNotices,
             TopLevelTimeouts timeouts) {
         this.context = context;
         this.gateway = gateway;
@@ -75,7 +74,7 @@ final class ProofPulls implements PullTopic {
         this.index = index;
         this.announcer = announcer;
         this.receivedProofs = receivedProofs;
-        this.legacyNotices = legacyNotices;
+
         this.timeouts = timeouts;
         idleAlarm = new Alarm(context.scheduler(), this::pullIdleRooms);
     }
@@ -165,16 +164,6 @@ final class ProofPulls implements PullTopic {
             case ANSWER -> payloadBytes;
             default -> 0;
         };
-    }
-
-    @Override
-    public void handleEarlierRelease(PullTarget target, PullStep step) {
-        timeouts.recordAnswer(target);
-        if (step == PullStep.NOTICE) {
-            legacyNotices.sendNotices(target);
-        } else if (gateway.getRecovery().isLossSuspected()) {
-            legacyNotices.requestNotices(target);
-        }
     }
 
     /** Returns no answer if this server cannot answer yet. */

@@ -17,9 +17,7 @@ public abstract class Delivery {
         INVITE_UPDATE(32, 2000, 300_000),
         DECLINE(32, 2000, 300_000),
         PULL(32, 2000, 300_000),
-        ERASURE_REQUEST(32, 2000, 300_000),
-        PROOF_LIST_REQUEST(32, 2000, 300_000),
-        ERASURE_NOTICE(32, 2000, 300_000);
+        ERASURE_REQUEST(32, 2000, 300_000);
 
         /** The limit on deliveries that were sent and are not complete. */
         final int windowSize;

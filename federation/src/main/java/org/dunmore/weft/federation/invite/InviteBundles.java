@@ -3,14 +3,12 @@ package org.dunmore.weft.federation.invite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.invite.OutboundInvite.Progress;
 import org.dunmore.weft.federation.wire.Message;
-import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.InviteReport;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
 import org.dunmore.weft.federation.wire.Message.Pull;
@@ -27,11 +25,8 @@ public final class InviteBundles {
         this.invites = invites;
     }
 
-    /**
-     * Returns the request, the declines and the reports for {@code serverName}. Its release may be unknown, so each report
-     * comes in the earlier form too, unless {@code receiptFinder} returns the status with which a bundle has answered that.
-     */
-    public Contents collectContents(String serverName, Function<Message, @Nullable InviteStatus> receiptFinder) {
+    /** Returns the request, the declines and the reports for {@code serverName}. */
+    public Contents collectContents(String serverName) {
         invites.indexer.indexChangedRooms();
         List<Message> messages = new ArrayList<>();
         messages.add(invites.pulls.createBundleRequest(serverName));
@@ -44,7 +39,7 @@ public final class InviteBundles {
             }
             if (!isAnswered
                     && (invite.isQueued() || (invite.progress() == Progress.UNREPORTED && !invite.isPending()))) {
-                inviteCount += addLegacyMessages(invite, receiptFinder, messages) ? 1 : 0;
+                inviteCount++;
             }
         }
         return new Contents(messages, inviteCount);
@@ -83,41 +78,8 @@ public final class InviteBundles {
                 .anyMatch(report -> report.getRoomId().equals(roomId));
     }
 
-    /** Returns whether {@code message} of an earlier release describes an invite, and not its withdrawal. */
-    public static boolean isPendingInvite(Message message) {
-        return message instanceof Message.InviteUpdate
-                || (message instanceof Invite invite
-                        && StrippedState.isInvite(invite.strippedState().getLast()));
-    }
-
-    public InviteStatus applyLegacyMessage(String writerName, Message message) {
-        return invites.legacyInbox.applyMessage(writerName, message, true);
-    }
-
     public void applyDecline(Message.InviteDecline message) {
         var _ = invites.publisher.publishDecline(message);
-    }
-
-    /** Returns false if the recipient has confirmed them all. */
-    private boolean addLegacyMessages(
-            OutboundInvite invite, Function<Message, @Nullable InviteStatus> receiptFinder, List<Message> messages) {
-        Message message = invites.builder.buildLegacyMessage(invite);
-        if (message == null) {
-            return true;
-        }
-        // An earlier bundle may have carried the invite with text that is now redacted.
-        List<Message> legacyMessages =
-                message instanceof Invite first && invite.isPending() && invite.redactionCount() > 0
-                        ? List.of(first, new Message.InviteUpdate(first))
-                        : List.of(message);
-        InviteStatus status = receiptFinder.apply(legacyMessages.getLast());
-        if (status == null) {
-            messages.addAll(legacyMessages);
-        } else {
-            invites.outbound.putInvite(invite.applyStatus(status));
-            invites.sender.handleChange(invite.applyStatus(status));
-        }
-        return status == null;
     }
 
     private Stream<StoredReport> streamPendingReports(String writerName) {

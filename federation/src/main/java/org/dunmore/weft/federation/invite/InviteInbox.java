@@ -127,7 +127,7 @@ final class InviteInbox {
     }
 
     /** Removes the text that {@code version} lacks from the stored copies up to {@code maxVersion}, whose sources may never learn of a redaction. */
-    void redactCopies(Invite version, int maxVersion) {
+    private void redactCopies(Invite version, int maxVersion) {
         table.listReports(version).stream()
                 .filter(report -> report.report().version() <= maxVersion)
                 .forEach(report -> table.putReport(

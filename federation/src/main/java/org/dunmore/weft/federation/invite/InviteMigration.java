@@ -17,6 +17,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.invite.OutboundInvite.Progress;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.InviteReport;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -54,9 +55,7 @@ final class InviteMigration {
                 .forEach(this::migrateOutboxRow);
         drainTable(Table.INBOUND_INVITES, (_, value) -> {
             Invite invite = (Invite) MessageCodec.decode(value);
-            putReport(
-                    Identifiers.getServerName(invite.strippedState().getLast().sender()),
-                    LegacyInbox.convertInvite(invite));
+            putReport(Identifiers.getServerName(invite.strippedState().getLast().sender()), convertInvite(invite));
         });
         drainTable(Table.WITHDRAWN_INVITES, (key, _) -> migrateWithdrawal(new ByteReader(key, 1, key.length)));
         drainTable(Table.DECLINED_INVITES, (_, value) -> migrateDecline(requireNonNull(Json.parseObject(value))));
@@ -110,7 +109,7 @@ final class InviteMigration {
         declines.addDecline(userId, roomId, inviteId);
         String sourceName = row.path("source").stringValue(null);
         if (sourceName != null) {
-            putReport(sourceName, LegacyInbox.convertInvite(createInvite(roomId, inviteId, "", userId)));
+            putReport(sourceName, convertInvite(createInvite(roomId, inviteId, "", userId)));
         }
     }
 
@@ -131,5 +130,10 @@ final class InviteMigration {
     private static Invite createInvite(RoomId roomId, EventId inviteId, String senderId, String userId) {
         return new Invite(
                 roomId, inviteId, List.of(StrippedState.createMemberBody(senderId, userId, Membership.INVITE)));
+    }
+
+    /** Such an invite has no version, so every other report decides over it. */
+    private static Message.InviteReport convertInvite(Invite invite) {
+        return new Message.InviteReport(invite, 0, invite.eventId(), 0);
     }
 }

@@ -52,7 +52,7 @@ public final class Invites {
     final InviteResponder responder;
     final ReportTable reports;
     final InviteInbox inbox;
-    final LegacyInbox legacyInbox;
+
     final InvitePulls pulls;
     final DeclineSender declineSender;
     final DeclinePublisher publisher;
@@ -81,7 +81,7 @@ public final class Invites {
         responder = new InviteResponder(outbound, builder, sender);
         selector = new InviteSelector(context, reports, declines);
         inbox = new InviteInbox(context, reports, selector, this::handleReportsChanged);
-        legacyInbox = new LegacyInbox(reports, inbox);
+
         pulls = new InvitePulls(
                 context.scheduler(),
                 peers.getDirectory(),
@@ -244,7 +244,9 @@ public final class Invites {
                         .thenAccept(isSettled ->
                                 receiptSender.accept(isSettled ? InviteStatus.WITHDRAWN : InviteStatus.INBOX_FULL));
             }
-            default -> receiptSender.accept(legacyInbox.applyMessage(peerName, message, false));
+            case Message.Invite _ -> {
+                // Only releases before 0.4.0 send it. They report the invite after their upgrade.
+            }
         }
     }
 

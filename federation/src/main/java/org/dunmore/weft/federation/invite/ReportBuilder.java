@@ -9,12 +9,9 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.ForkedInvites;
-import org.dunmore.weft.federation.invite.OutboundInvite.Progress;
 import org.dunmore.weft.federation.runtime.NodeContext;
-import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.InviteReport;
-import org.jspecify.annotations.Nullable;
 
 /** Builds the messages that tell an invitee's server of an {@link OutboundInvite}. */
 final class ReportBuilder {
@@ -26,23 +23,6 @@ final class ReportBuilder {
 
     InviteReport buildReport(OutboundInvite invite) {
         return new InviteReport(buildInvite(invite), getVersion(invite), invite.currentId(), invite.redactionCount());
-    }
-
-    /** Returns the message for a release without reports, or null if it needs none. */
-    @Nullable
-    Message buildLegacyMessage(OutboundInvite invite) {
-        if (!invite.isPending()) {
-            return isAnswered(invite)
-                    ? null
-                    : new Invite(invite.roomId(), invite.inviteId(), StrippedState.buildForWithdrawal(invite.userId()));
-        }
-        if (!invite.isWrittenBy(context.getServerName())) {
-            return invite.redactionCount() == 0 ? null : new Message.InviteRedaction(buildInvite(invite));
-        }
-        if (invite.redactionCount() > 0 && invite.progress() != Progress.NEW) {
-            return new Message.InviteUpdate(buildInvite(invite));
-        }
-        return invite.inviteId().equals(invite.currentId()) ? buildInvite(invite) : null;
     }
 
     /** See {@link InviteReport#version}. */

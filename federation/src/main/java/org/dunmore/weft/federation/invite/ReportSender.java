@@ -25,7 +25,6 @@ import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.InviteReceipt;
-import org.dunmore.weft.federation.wire.Message.InviteReport;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -191,16 +190,7 @@ final class ReportSender {
         protected void sendMessage(Connection connection) {
             invite = requireNonNull(table.findInvite(invite));
             isOutdated = false;
-            Message message = connection.hasFeature(InviteReport.FEATURE)
-                    ? builder.buildReport(invite)
-                    : builder.buildLegacyMessage(invite);
-            if (message == null
-                    || (message instanceof Message.InviteRedaction
-                            && !connection.hasFeature(Message.InviteRedaction.FEATURE))) {
-                applyStatus(InviteStatus.STORED);
-            } else {
-                connection.sendMessage(message);
-            }
+            connection.sendMessage(builder.buildReport(invite));
         }
 
         @Override

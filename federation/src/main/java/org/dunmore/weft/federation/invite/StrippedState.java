@@ -106,10 +106,6 @@ public final class StrippedState {
                 && Arrays.equals(first.content(), second.content());
     }
 
-    static List<EventBody> buildForWithdrawal(String userId) {
-        return List.of(createMemberBody("", userId, Membership.LEAVE));
-    }
-
     /** Returns whether an invite of {@code inviteeId} by {@code inviterId} can carry an event with the key of {@code body}. */
     static boolean mayInclude(EventBody body, String inviterId, String inviteeId) {
         return body.type().equals(EventTypes.MEMBER)

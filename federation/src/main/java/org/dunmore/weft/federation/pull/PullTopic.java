@@ -22,9 +22,6 @@ public interface PullTopic {
         return 0;
     }
 
-    /** Called in place of sending a notice or request to a server that lacks the feature of pulls. */
-    default void handleEarlierRelease(PullTarget target, PullStep step) {}
-
     /** Returns null if this server has nothing to ask of {@code source}. */
     byte @Nullable [] createRequest(PullTarget source);
 

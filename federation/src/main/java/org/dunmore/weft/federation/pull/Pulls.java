@@ -222,9 +222,7 @@ public final class Pulls {
             if (message == null) {
                 deliveries.remove(key);
                 outbox.cancelDelivery(this);
-                if (connection.lacksFeature(key.subject.getFeature())) {
-                    getTopic(key.subject).handleEarlierRelease(key.target, key.step);
-                }
+
             } else {
                 connection.sendMessage(message);
             }

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Decline;
-import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -412,7 +411,7 @@ public sealed interface Message {
         }
     }
 
-    /** An invite or, between earlier releases, its final withdrawal. The last element of {@code strippedState} is that event. */
+    /** The description of an invite in a report, or in a row of data format 6. The last element of {@code strippedState} is the member event. */
     record Invite(RoomId roomId, EventId eventId, List<EventBody> strippedState) implements InviteMessage {
         public static final int MAX_STATE_EVENTS = 12;
         public static final int MAX_CONTENT_BYTES = 4096;
@@ -430,14 +429,6 @@ public sealed interface Message {
      * @param tips empty; earlier releases list their tips, which no release reads
      */
     record Receipt(RoomId roomId, EventId eventId, boolean settled, List<EventId> tips) implements Answer {}
-
-    /** Replaces the receiver's copy of {@code invite}, if it still has one. */
-    record InviteUpdate(Invite invite) implements InviteEnvelope {}
-
-    /** From any server: redacts each event of the receiver's copy of {@code invite} that differs from this version. */
-    record InviteRedaction(Invite invite) implements InviteEnvelope {
-        public static final String FEATURE = "invite-redactions";
-    }
 
     /** Answers an {@link InviteMessage}, once its effect is durable. */
     record InviteReceipt(RoomId roomId, EventId eventId, InviteStatus status) implements Answer {}
@@ -458,25 +449,6 @@ public sealed interface Message {
             EventId eventId,
             boolean settled,
             @Nullable ErasureProof proof) implements Answer {}
-
-    /** Asks for the erasure proofs of the sender's own events. {@code cursor} is 0, or from a {@link ProofList}. */
-    record ProofListRequest(RoomId roomId, int cursor) implements RoomMessage {
-        public static final String FEATURE = "proof-lists";
-    }
-
-    /**
-     * Answers the {@link ProofListRequest} with {@code cursor}.
-     *
-     * @param settled false if the sender is recovering the room, so that the request must be repeated
-     * @param nextCursor 0 on the last page
-     */
-    record ProofList(RoomId roomId, int cursor, boolean settled, List<ProofEntry> proofs, int nextCursor)
-            implements Answer {
-        @Override
-        public EventId eventId() {
-            return roomId.createEventId();
-        }
-    }
 
     /** One step of the exchange in which a server asks for state of rooms that it does not follow. */
     record Pull(RoomId roomId, PullSubject subject, PullStep step, byte[] payload) implements Answer {

@@ -11,7 +11,6 @@ import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Decline;
-import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -161,8 +160,6 @@ public final class MessageCodec {
                         .writeBytes(m.signature());
             case Offer m -> m.eventId().write(writeHeader(26, m, out));
             case Invite m -> writeInvite(m, writeHeader(27, m, out));
-            case Message.InviteUpdate m -> writeInvite(m.invite(), writeHeader(40, m, out));
-            case Message.InviteRedaction m -> writeInvite(m.invite(), writeHeader(59, m, out));
             case Message.InviteReport m -> {
                 writeInvite(m.invite(), writeHeader(113, m, out));
                 out.writeVarint(m.version())
@@ -190,12 +187,6 @@ public final class MessageCodec {
                     proof.write(out);
                 }
             }
-            case Message.ProofListRequest m -> writeHeader(62, m, out).writeVarint(m.cursor());
-            case Message.ProofList m ->
-                ErasureEvents.writeProofList(
-                                m.proofs(),
-                                writeHeader(63, m, out).writeVarint(m.cursor()).writeBoolean(m.settled()))
-                        .writeVarint(m.nextCursor());
             case Message.Pull m -> {
                 writeEnum(m.subject(), writeHeader(112, m, out));
                 writeEnum(m.step(), out);
@@ -272,11 +263,9 @@ public final class MessageCodec {
                                         StreamStatus.MAX_REFERRALS,
                                         "referral count",
                                         r -> r.readString(Identifiers.MAX_BYTES, "server name")));
-            case 40 -> new Message.InviteUpdate(readInvite(in));
             case 41 ->
                 new Message.InviteReceipt(
                         RoomId.read(in), EventId.read(in), readEnum(Message.InviteStatus.values(), in));
-            case 59 -> new Message.InviteRedaction(readInvite(in));
             case 60 -> {
                 RoomId roomId = RoomId.read(in);
                 EventId eventId = EventId.read(in);
@@ -294,14 +283,6 @@ public final class MessageCodec {
                         EventId.read(in),
                         in.readBoolean(),
                         in.readBoolean() ? ErasureProof.read(in) : null);
-            case 62 -> new Message.ProofListRequest(RoomId.read(in), in.readVarint());
-            case 63 ->
-                new Message.ProofList(
-                        RoomId.read(in),
-                        in.readVarint(),
-                        in.readBoolean(),
-                        ErasureEvents.readProofList(in),
-                        in.readVarint());
             case 42, 43, 44, 45, 46, 47, 48, 208 -> new Message.Relay(RelayCodec.decode(type, in));
             case LinkCodec.REPORT, LinkCodec.GRANT, LinkCodec.RECEIPT, LinkCodec.INTERVAL ->
                 new Message.LinkControl(LinkCodec.decode(type, in));

@@ -18,12 +18,9 @@ import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.MemoryStore;
-import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.federation.Effect;
@@ -35,15 +32,13 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Records that an authenticated but hostile writer can produce. */
 class BundleImportTest implements TimeSource {
     private final CertificateAuthority authority = new CertificateAuthority(createKey("root"));
     private final ServerIdentity writer = createIdentity("writer");
     private final ServerIdentity recipient = createIdentity("recipient");
-    private long nowMillis;
+
     private final List<BundleRecord> records = exportRecords();
 
     @Test
@@ -77,89 +72,21 @@ class BundleImportTest implements TimeSource {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"true,true", "true,false", "false,true"})
-    void recoveringServerKeepsNoRoomOfAnEndedInviteFromAnEarlierRelease(boolean repeatsInvite, boolean isWithdrawn) {
-        Node node = createNode(recipient);
-        node.getRecovery().suspectLoss();
-        Message.Invite invite = records.stream()
-                .map(BundleImportTest::findMessage)
-                .filter(Message.Invite.class::isInstance)
-                .map(Message.Invite.class::cast)
-                .findFirst()
-                .orElseThrow();
-        List<BundleRecord> legacyRecords = selectLegacyRecords(records, repeatsInvite);
-        importRecords(node, legacyRecords, true);
-        runNode(node, 120_000);
-        assertThat(node.getRecovery().mayLackEvents(invite.roomId())).isTrue();
-        // Without its message, the invite exists only in the room.
-        assertThat(node.getRooms().getRooms()).hasSize(repeatsInvite ? 0 : 1);
-
-        if (isWithdrawn) {
-            importWithdrawal(node, invite.roomId(), invite.eventId());
-        } else {
-            node.declineInvite("@b:recipient", invite.roomId());
-        }
-        runNode(node, 2000);
-        assertThat(node.getRooms().getRooms()).isEmpty();
-        assertThat(importRecords(node, legacyRecords, true).incompleteRooms()).isEmpty();
-        node.poll();
-
-        assertThat(node.getRooms().getRooms()).isEmpty();
-        assertThat(node.getInvites("@b:recipient")).isEmpty();
-        runNode(node, 60_000);
-        assertThat(node.getReplicatedStore().listKeys(Table.TAIL_ROWS.createKey()))
-                .isEmpty();
-    }
-
     @Test
-    void formerMemberKeepsNoLaterHistoryFromALateBundleOfAnEarlierRelease() {
-        Node writerNode = createNode(writer);
-        Room room = writerNode.getRooms().createRoom("@a:writer", "{}".getBytes(UTF_8));
-        writerNode.getRooms().authorEvent(room, createMemberBody("@a:writer", "join"));
-        writerNode.getRooms().authorEvent(room, createMemberBody("@b:recipient", "invite"));
-        Node node = createNode(recipient);
-        importRecords(node, selectLegacyRecords(exportRecords(writerNode), false), true);
-        Room copy = node.getRooms().findRoom(room.getId());
-        for (String membership : List.of("join", "leave")) {
-            node.getRooms()
-                    .authorEvent(
-                            copy,
-                            new EventBody(
-                                    "@b:recipient",
-                                    EventTypes.MEMBER,
-                                    "@b:recipient",
-                                    createMemberBody("@b:recipient", membership).content()));
-        }
-        BundleImport returnBundle = writerNode.getBundles().startImport();
-        exportChunks(node, writer).forEach(returnBundle::addBytes);
-        while (returnBundle.runSlice()) {
-            writerNode.poll();
-        }
-        assertThat(returnBundle.finishImport().newEventCount()).isEqualTo(2);
-        int formerLength = copy.getLength();
-        writerNode
-                .getRooms()
-                .authorEvent(room, new EventBody("@a:writer", EventTypes.MESSAGE, null, "{}".getBytes(UTF_8)));
-        EventId inviteId = writerNode
-                .getRooms()
-                .authorEvent(room, createMemberBody("@b:recipient", "invite"))
-                .getId();
-        List<BundleRecord> lateRecords = selectLegacyRecords(exportRecords(writerNode), true);
-        assertThat(lateRecords).anyMatch(record -> record.type() == BundleRecord.PACK);
-        importWithdrawal(node, room.getId(), inviteId);
+    void bundleOfAReleaseWithoutInviteReportsIsRefused() {
+        BundleImport.Report report = importRecords(
+                records.stream()
+                        .filter(record -> !(findMessage(record) instanceof Message.Pull))
+                        .toList(),
+                true);
 
-        importRecords(node, lateRecords, true);
-        runNode(node, 2000);
-
-        assertThat(copy.getLength()).isEqualTo(formerLength);
-        assertThat(node.getReplicatedStore().listKeys(Table.BUNDLE_ROOMS.createKey()))
-                .isEmpty();
+        assertThat(report.failure()).contains("before 0.4.0");
+        assertThat(report.newEventCount()).isZero();
     }
 
     @Override
     public long getMonotonicMillis() {
-        return nowMillis;
+        return 0;
     }
 
     @Override
@@ -195,27 +122,6 @@ class BundleImportTest implements TimeSource {
                 .takeWhile(Objects::nonNull)
                 .filter(record -> record.type() != BundleRecord.INVITED_ROOM)
                 .toList();
-    }
-
-    private static List<BundleRecord> selectLegacyRecords(List<BundleRecord> allRecords, boolean includesInvites) {
-        return allRecords.stream()
-                .filter(record -> switch (findMessage(record)) {
-                    case Message.Pull _, Message.InviteReport _ -> false;
-                    case Message.Invite _ -> includesInvites;
-                    case null, default -> true;
-                })
-                .toList();
-    }
-
-    private void importWithdrawal(Node node, RoomId roomId, EventId inviteId) {
-        Message withdrawal = new Message.Invite(roomId, inviteId, List.of(createMemberBody("@b:recipient", "leave")));
-        importRecords(node, List.of(records.getFirst(), BundleRecord.fromMessage(withdrawal), records.getLast()), true);
-    }
-
-    private void runNode(Node node, long durationMillis) {
-        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 100) {
-            node.poll();
-        }
     }
 
     private static @Nullable Message findMessage(BundleRecord record) {

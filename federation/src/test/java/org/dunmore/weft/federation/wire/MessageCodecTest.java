@@ -13,7 +13,6 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.Decline;
-import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -121,7 +120,6 @@ class MessageCodecTest {
             new TransactionTags(TagAction.RETURN, bytes),
             new Offer(room, id),
             new Invite(room, id, List.of(new EventBody("@a:b", "t", "", bytes))),
-            new Message.InviteUpdate(new Invite(room, id, List.of())),
             new Message.Mailbox(new MailboxMessage.RecordDigest(-1)),
             new Message.Mailbox(new MailboxMessage.RangeRequest(1, 2, 3)),
             new Message.Mailbox(
@@ -168,13 +166,11 @@ class MessageCodecTest {
             new Message.Relay(new RelayMessage.Credit(3, 4096)),
             new Message.Relay(new RelayMessage.Close(3)),
             new Message.InviteReceipt(room, id, Message.InviteStatus.INBOX_FULL),
-            new Message.InviteRedaction(new Invite(room, id, List.of())),
             new Message.InviteReport(new Invite(room, id, List.of()), 7, id, 2),
             new Message.InviteReport(new Invite(room, id, List.of()), Integer.MAX_VALUE, null, 0),
             new Message.InviteDecline(room, new Decline(id, new byte[64], bytes)),
             new Message.Pull(room, Message.PullSubject.PROOFS, Message.PullStep.ANSWER, bytes),
             new Message.ErasureRequest(room, id, 604_800_000L, bytes),
-            new Message.ProofListRequest(room, 7),
             new Message.ReadReceipts(room, 3, new ReceiptMessage.Digest(-1)),
             new Message.ReadReceipts(
                     room, 3, new ReceiptMessage.Inventory(5, List.of(new ReceiptMessage.Inventory.Entry(-2, 7)))),
@@ -183,7 +179,6 @@ class MessageCodecTest {
                     3,
                     new ReceiptMessage.Batch(List.of(new ReadReceipt(
                             "@a:b", 1, 7, List.of(new ReadReceipt.ReadRange(1, true, List.of(id))), new byte[64])))),
-            new Message.ProofList(room, 7, true, List.of(new ProofEntry(id, new ErasureProof(new byte[64], bytes))), 9),
             new Message.ErasureReceipt(room, id, false, null),
             new Message.ErasureReceipt(room, id, true, new ErasureProof(new byte[64], bytes)),
             new Receipt(room, id, true, List.of(id)),

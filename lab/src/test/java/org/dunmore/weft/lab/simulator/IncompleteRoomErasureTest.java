@@ -310,8 +310,7 @@ class IncompleteRoomErasureTest {
                     case Message.ErasureReceipt receipt
                     when !receipt.settled() ->
                         new Message.ErasureReceipt(receipt.roomId(), receipt.eventId(), false, null);
-                    case Message.ProofList page ->
-                        new Message.ProofList(page.roomId(), page.cursor(), false, List.of(), 0);
+
                     default -> message;
                 }));
     }

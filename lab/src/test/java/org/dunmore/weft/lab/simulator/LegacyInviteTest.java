@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The invite messages and the stored rows of data format 6. Server 0 invites the users of server 1. */
+/** The declines of release 0.4.0, and the stored rows of data format 6. Server 0 invites the users of server 1. */
 class LegacyInviteTest {
     private final Simulation simulation = new Simulation(1, 3);
     private final Fixture fixture = Fixture.createFixture(simulation, 1);
@@ -36,23 +36,6 @@ class LegacyInviteTest {
     LegacyInviteTest() {
         simulation.runFor(10_000);
         simulation.addFrameListener((_, _, frame) -> sent.add(MessageCodec.decode(frame)));
-    }
-
-    @Test
-    void serverWithoutReportsGetsAnInviteAndItsWithdrawal() {
-        hideFeatures(1);
-
-        EventId inviteId = fixture.setMembership(0, 1, "invite");
-        simulation.runFor(10_000);
-        assertThat(fixture.listInviteIds(1)).containsExactly(inviteId);
-        fixture.setMembership(0, 1, "leave");
-        simulation.runFor(10_000);
-
-        assertThat(fixture.listInviteIds(1)).isEmpty();
-        assertThat(sent)
-                .filteredOn(Message.InviteMessage.class::isInstance)
-                .hasSize(2)
-                .hasOnlyElementsOfType(Message.Invite.class);
     }
 
     @Test
@@ -270,8 +253,7 @@ class LegacyInviteTest {
 
     private void hideFeatures(int index) {
         List<String> features = Protocol.FEATURES.stream()
-                .filter(Predicate.not(List.of(
-                        Message.InviteReport.FEATURE, Message.InviteDecline.FEATURE, Message.Pull.FEATURE)::contains))
+                .filter(Predicate.not(Message.InviteDecline.FEATURE::equals))
                 .toList();
         fixture.restartServer(
                 index,

@@ -289,33 +289,6 @@ class ProofNoticeTest {
         assertThat(isErased(target)).isTrue();
     }
 
-    @Test
-    void departedServerWithoutPullsGetsNotices() {
-        List<EventId> targets = Stream.generate(this::sendTarget).limit(70).toList();
-        removePullFeature(DEPARTED);
-        leaveRoom();
-
-        targets.forEach(this::redactEvent);
-        simulation.runFor(SETTLE_MILLIS);
-
-        assertThat(targets).allMatch(this::isErased);
-    }
-
-    private void removePullFeature(int index) {
-        fixture.restartServer(
-                index,
-                server -> Fixture.rewriteMessages(server, message -> switch (message) {
-                    case Message.Hello hello ->
-                        new Message.Hello(
-                                hello.features().stream()
-                                        .filter(name -> !name.equals(Message.Pull.FEATURE))
-                                        .toList(),
-                                hello.siteName());
-                    case Message.Pull _ -> new Message.Pong(false);
-                    default -> message;
-                }));
-    }
-
     private void dropPullNotices(int index) {
         fixture.restartServer(
                 index,

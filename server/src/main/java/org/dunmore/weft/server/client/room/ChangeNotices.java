@@ -9,7 +9,6 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.ReplicatedTable;
@@ -40,11 +39,9 @@ public final class ChangeNotices {
         mayLackNotices = context.gateway().getServerLog().mayLackRows();
     }
 
-    /** Returns a table for the records that {@link #sendNotice} completes with. */
-    public ReplicatedTable openRecords(Table table) {
-        ReplicatedTable records = new ReplicatedTable(context, table);
+    /** Registers a table for the records that {@link #sendNotice} completes with. */
+    public void watchRecords(ReplicatedTable records) {
         records.addReturnListener(_ -> mayLackNotices = true);
-        return records;
     }
 
     /** A row reaches the replicas before the chunk with its notice, so it can survive a data loss that the notice does not. */

@@ -74,7 +74,8 @@ public final class LostChangeNotifier {
         this.context = context;
         this.notices = notices;
 
-        reportedEvents = notices.openRecords(Table.REPORTED_CHANGES);
+        reportedEvents = new ReplicatedTable(context, Table.REPORTED_CHANGES);
+        notices.watchRecords(reportedEvents);
         unreportedMerges = new JsonTable(context.store(), Table.UNREPORTED_MERGES);
     }
 

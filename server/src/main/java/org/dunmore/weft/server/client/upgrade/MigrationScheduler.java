@@ -74,7 +74,8 @@ final class MigrationScheduler {
         this.links = links;
         context = services.context();
         addresses = new MovedAddresses(services, links);
-        decisions = services.notices().openRecords(Table.UPGRADE_LINKS);
+        decisions = new ReplicatedTable(context, Table.UPGRADE_LINKS);
+        services.notices().watchRecords(decisions);
     }
 
     void startMigrations() {
