@@ -344,13 +344,14 @@ final class RangePlan {
     }
 
     private void requestNextRange() {
+        int minCount = Math.max(getMinRangeCount(), PackSizes.getEfficientCount(local.room()));
         // The others would wait for the response, which a connection that repeats lost packets can delay by half a
         // minute.
         List<InboundStream> responsiveStreams = sources.keySet().stream()
                 .filter(stream -> !stream.ranges.isResponseLate())
                 .toList();
         RangeScheduler.Assignment assignment = RangeScheduler.selectRange(
-                responsiveStreams.stream().map(this::describeSource).toList(), getMinRangeCount());
+                responsiveStreams.stream().map(this::describeSource).toList(), minCount);
         if (assignment == null) {
             return;
         }
@@ -358,8 +359,7 @@ final class RangePlan {
         Source source = describeSource(stream);
         int eventCount = assignment.eventCount();
         if (stream.ranges.getMode() == Mode.FOLLOWING && ranges.isEmpty()) {
-            eventCount = Math.max(
-                    eventCount, RangeScheduler.computeFirstRangeSize(source.backlogCount(), getMinRangeCount()));
+            eventCount = Math.max(eventCount, RangeScheduler.computeFirstRangeSize(source.backlogCount(), minCount));
         }
         LOG.debug(
                 "{}: requesting {} events of {} from {}: {}",
@@ -371,15 +371,14 @@ final class RangePlan {
         requireNonNull(sources.get(stream)).requestedCount = eventCount;
         // Only whole ranges can be reassigned. Consecutive requests to one source need not wait for their responses.
         List<ChainLength> start = openRanges.computeAssignedEvents().toList();
-        int rangeCount = RangeScheduler.countRanges(source, eventCount, getMinRangeCount());
+        int rangeCount = RangeScheduler.countRanges(source, eventCount, minCount);
         for (int index = 0; index < rangeCount; index++) {
             stream.requestRange(RangeAction.NEXT, Math.ceilDiv(eventCount, rangeCount), start, List.of());
         }
     }
 
     private int getMinRangeCount() {
-        return Math.max(
-                PackSizes.getEfficientCount(local.room()), Math.ceilDiv(GapSize.LARGE_BYTES, streams.getEventBytes()));
+        return Math.ceilDiv(GapSize.LARGE_BYTES, streams.getEventBytes());
     }
 
     private List<Source> listSources() {
