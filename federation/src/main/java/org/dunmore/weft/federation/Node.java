@@ -681,6 +681,7 @@ public final class Node implements Protocol, RoomGateway {
 
         @Override
         public void onHello(Connection connection) {
+            relays.handleHello(connection);
             mailbox.handleHello(connection);
             if (archives != null) {
                 archives.handleHello(connection);

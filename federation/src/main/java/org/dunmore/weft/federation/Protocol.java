@@ -13,6 +13,7 @@ import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.ReceiptMessage;
+import org.dunmore.weft.federation.wire.RelayMessage;
 import org.dunmore.weft.federation.wire.ReportMessage;
 import org.dunmore.weft.federation.wire.RoomVersionFeatures;
 
@@ -41,6 +42,7 @@ public interface Protocol {
             CiphertextCodec.FEATURE,
             AbbreviatedPacks.FEATURE,
             LinkMessage.FEATURE,
+            RelayMessage.TrunkOpen.FEATURE,
             ReceiptMessage.FEATURE,
             ReceiptMessage.SEEN_FEATURE,
             MediaMessage.PathQuery.FEATURE,

@@ -44,6 +44,7 @@ import org.dunmore.weft.server.transport.PollInterval;
 import org.dunmore.weft.server.transport.PollingGateway;
 import org.dunmore.weft.server.transport.ProtocolDriver;
 import org.dunmore.weft.server.transport.Sockets;
+import org.dunmore.weft.server.transport.TcpOptions;
 import org.dunmore.weft.server.transport.WorkerPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -198,6 +199,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
             node.getRecovery().suspectLoss();
             node.getReplicatedStore().clearLatestImport();
         }
+        node.getRelays().setTrunksEnabled(TcpOptions.isBbrAvailable());
         FederationTls tls = new FederationTls(setup.identity(), setup.trustRoot());
         ProtocolDriver newDriver = new ProtocolDriver(
                 node.getRelays()
@@ -319,7 +321,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 "client.listen", client, components.clientServer().bindListener(client, setup.clientTls()));
         addresses = new ListenAddresses(boundFederation, boundClient, boundAdmin);
         LOG.info(
-                "serving as {}: federation on {}, clients on {}, admin API on {}",
+                "enabled as {}: federation on {}, clients on {}, admin API on {}",
                 setup.identity().certificate().name(),
                 HostAndPort.format(boundFederation),
                 HostAndPort.format(boundClient),

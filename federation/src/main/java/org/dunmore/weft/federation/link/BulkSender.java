@@ -20,6 +20,8 @@ public final class BulkSender implements FairQueue.Worker {
     /** Far more than a scheduler issues, unless each is for a single packet of a fast link. */
     private static final int MAX_OPEN_GRANT_COUNT = 1 << 16;
 
+    private static final int TRUNK_SLICES_PER_GAP_SLICE = 32;
+
     final QueueDelayMeter delayMeter = new QueueDelayMeter();
     private final Scheduler scheduler;
     private final Endpoint endpoint;
@@ -36,6 +38,7 @@ public final class BulkSender implements FairQueue.Worker {
 
     private int burstLimitBytes;
     private int burstBytes;
+    private int trunkSliceCount;
 
     /** The stream whose slice is running within a burst. */
     private @Nullable OutboundWork burstStream;
@@ -146,7 +149,7 @@ public final class BulkSender implements FairQueue.Worker {
 
     @Override
     public long runSlice() {
-        if (streams.hasLiveStream()) {
+        if (streams.hasLiveStream() && !isGapTurn()) {
             return runStream(streams.getFirstLiveStream());
         }
         if (burstEnd == null) {
@@ -171,6 +174,11 @@ public final class BulkSender implements FairQueue.Worker {
             finishBurst(burstEnd);
         }
         return cost;
+    }
+
+    /** A trunk's circuits count as live, and must not starve the gaps between its two gateways. */
+    private boolean isGapTurn() {
+        return endpoint.sharesTrunk() && streams.hasBulkStream() && ++trunkSliceCount % TRUNK_SLICES_PER_GAP_SLICE == 0;
     }
 
     /** The socket alone limits what a peer of an earlier release is sent. */
@@ -216,6 +224,10 @@ public final class BulkSender implements FairQueue.Worker {
         } else if (!peerGrants.isEmpty()) {
             burstEnd = Kind.GRANT_END;
             burstLimitBytes = peerGrants.dequeueInt();
+        } else if (announcesBacklog && endpoint.sharesTrunk() && streams.hasBulkStream()) {
+            announceBacklog();
+            burstEnd = Kind.WAITING;
+            burstLimitBytes = PackChunk.MAX_BYTES;
         } else if (announcesBacklog
                 && endpoint.isPeerSiteSmaller()
                 && lastReport.backlogBytes() == 0
@@ -245,7 +257,9 @@ public final class BulkSender implements FairQueue.Worker {
     }
 
     private void updateFlow() {
-        flow.setBacklog(streams.getBulkPriority(), endpoint.isPeerSiteSmaller() ? 0 : streams.getBacklogBytes());
+        flow.setBacklog(
+                streams.getBulkPriority(),
+                endpoint.isPeerSiteSmaller() || endpoint.sharesTrunk() ? 0 : streams.getBacklogBytes());
     }
 
     /** Reports a backlog that is new to the peer, has become much more urgent, or has changed its scheduler. */

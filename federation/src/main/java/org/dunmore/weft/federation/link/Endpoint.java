@@ -14,6 +14,11 @@ public interface Endpoint {
     /** Returns whether the peer has {@link LinkMessage#FEATURE}. */
     boolean supportsGrants();
 
+    /** Returns whether the connection's bytes cross a trunk, whose TCP window and queue take the place of grants. */
+    default boolean sharesTrunk() {
+        return false;
+    }
+
     /** Returns whether so few servers share the peer's end of the link that the peer should schedule what it receives. */
     boolean isPeerSiteSmaller();
 

@@ -142,6 +142,7 @@ public final class Connection {
     private final FairQueue.Worker inboundWorker = new InboundWorker();
     private final FairQueue.Worker gapWorker = new GapWorker();
     private final FairQueue.Worker outboundWorker = new OutboundWorker();
+    private final ResponseTimeout timeout;
     private final SendBatch batch;
     private final WriteWindow writeWindow;
     private final Alarm writeAlarm;
@@ -157,6 +158,7 @@ public final class Connection {
     private long sentBytesWhenHeard;
     private boolean open = true;
     private boolean hasCircuits;
+    private TrunkRole role = TrunkRole.NONE;
     private long overheadAllowance;
     private final Set<String> assumedFeatures = new HashSet<>();
     private long failedProbeStartMillis = Scheduler.DISTANT_PAST;
@@ -177,6 +179,7 @@ public final class Connection {
         this.peer = peer;
         this.certificate = certificate;
         this.outbound = outbound;
+        this.timeout = timeout;
         this.owner = owner;
         this.scheduler = scheduler;
         openedMillis = scheduler.getNow();
@@ -283,6 +286,12 @@ public final class Connection {
     /** Sets whether the connection carries relayed ones. */
     public void setHasCircuits(boolean value) {
         hasCircuits = value;
+    }
+
+    public void setTrunkRole(TrunkRole value) {
+        role = value;
+        timeout.setTrunkRole(value);
+        LOG.debug("The connection to {} is a {}", peer.getName(), value);
     }
 
     void recordFailedProbe(long startMillis) {
@@ -732,8 +741,15 @@ public final class Connection {
         }
 
         @Override
+        public boolean sharesTrunk() {
+            return role != TrunkRole.NONE;
+        }
+
+        @Override
         public boolean isPeerSiteSmaller() {
-            return !isPeerNew && Endpoint.isSmallerSite(owner.getSiteSize(peer), owner.getOwnSiteSize());
+            return !sharesTrunk()
+                    && !isPeerNew
+                    && Endpoint.isSmallerSite(owner.getSiteSize(peer), owner.getOwnSiteSize());
         }
 
         @Override

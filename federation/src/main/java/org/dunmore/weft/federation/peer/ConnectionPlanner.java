@@ -12,6 +12,7 @@ import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.DialRateLimiter.Cost;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each peer is dialed (docs/internals/connections.md). Nothing else dials. A caller repeats its request within
@@ -133,6 +134,11 @@ public final class ConnectionPlanner {
     /** Dials {@code peer}, which has an address, through a relay. Returns false if such a dial is in progress. */
     public boolean tryDialThroughRelay(Peer peer) {
         return dialer.tryStartFallbackDial(peer);
+    }
+
+    /** Returns the peer of the dial {@code connectionId}, or null if that dial has ended. */
+    public @Nullable Peer findDialedPeer(long connectionId) {
+        return dialer.findDialedPeer(connectionId);
     }
 
     Dialer getDialer() {

@@ -114,6 +114,12 @@ final class Dialer {
         return ++lastConnectionId;
     }
 
+    @Nullable
+    Peer findDialedPeer(long connectionId) {
+        Dial dial = dials.get(connectionId);
+        return dial == null ? null : dial.peer;
+    }
+
     /** Returns whether {@code peer} has a dial that was answered or, unless {@code ignoresUnanswered}, any dial. */
     boolean hasDial(Peer peer, boolean ignoresUnanswered) {
         for (Dial dial : getDials(peer)) {

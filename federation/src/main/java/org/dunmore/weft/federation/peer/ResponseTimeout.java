@@ -23,6 +23,9 @@ final class ResponseTimeout {
     /** The handshakes of servers that start at once can occupy their seed for this long, and each repeated one adds to that. */
     private static final long BUSY_PEER_SLACK_MILLIS = 45_000;
 
+    /** The end of a trunk costs a handshake for each of its circuits, whose own timeouts detect a cut. */
+    private static final long TRUNK_SLACK_MILLIS = 10_000;
+
     private static final int SLACK_FACTOR = 3;
     private static final long FIRST_CONGESTION_MILLIS = 1500;
     private static final int CONGESTION_GROWTH_FACTOR = 3;
@@ -41,6 +44,7 @@ final class ResponseTimeout {
     private BooleanSupplier busyPeerCheck = () -> false;
     private long initialSlackMillis;
     private long retrySlackMillis;
+    private TrunkRole role = TrunkRole.NONE;
     private long receivedBytes;
     private long slackMillis;
     private long congestionMillis;
@@ -52,6 +56,10 @@ final class ResponseTimeout {
         this.path = path;
         openedMillis = now;
         recordLateness(path.getRoundTripMillis(), now);
+    }
+
+    void setTrunkRole(TrunkRole value) {
+        role = value;
     }
 
     /** Extends the timeout by a result of {@link #computeRetrySlackMillis}. A response is overdue as early as without it. */
@@ -83,7 +91,8 @@ final class ResponseTimeout {
         long busyMillis = busyPeerCheck.getAsBoolean()
                 ? BUSY_PEER_SLACK_MILLIS
                 : computeDecay(retrySlackMillis, now - openedMillis);
-        return getBaseTimeoutMillis() + Math.max(getTotalSlackMillis(now), busyMillis);
+        long trunkMillis = role == TrunkRole.TRUNK ? TRUNK_SLACK_MILLIS : 0;
+        return getBaseTimeoutMillis() + Math.max(getTotalSlackMillis(now), Math.max(busyMillis, trunkMillis));
     }
 
     /** Returns {@link #getTimeoutMillis} without the slack of late responses, which earlier cuts may have caused. */
@@ -118,7 +127,9 @@ final class ResponseTimeout {
     }
 
     private long getSlackMillis(long now) {
-        return computeDecay(slackMillis, now - lastLateMillis);
+        // On a trunk, a packet that any circuit loses delays all for a round trip, in each direction.
+        long lossMillis = role == TrunkRole.NONE ? 0 : 2L * path.getMinRoundTripMillis();
+        return Math.max(lossMillis, computeDecay(slackMillis, now - lastLateMillis));
     }
 
     void recordFrame(int frameBytes, long now) {

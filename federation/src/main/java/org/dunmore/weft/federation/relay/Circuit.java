@@ -6,9 +6,10 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.RelayMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A byte stream in both directions within one connection: one of the two hops of a relayed connection. It takes turns
+ * A byte stream in both directions within one connection: one hop of a relayed connection. It takes turns
  * with the connection's rooms, and sends only within the credit that the other side has granted.
  */
 final class Circuit implements Connection.StreamWorker {
@@ -35,22 +36,40 @@ final class Circuit implements Connection.StreamWorker {
         void onClosed();
     }
 
+    /** The end of this circuit's last turn in its {@link TrunkQueue}. */
+    long finishTag = Long.MIN_VALUE;
+
     private final RelayLink link;
     private final Connection connection;
     private final int id;
+    private final int minWindowBytes;
+
+    /** Null unless the connection is this circuit's trunk. */
+    private final @Nullable TrunkQueue trunk;
+
     private final Scheduler scheduler;
     private final Listener listener;
     private ByteWriter queue = new ByteWriter();
     private int queueOffset;
-    private long sendCreditBytes = MIN_WINDOW_BYTES;
-    private int receiveCreditBytes = MIN_WINDOW_BYTES;
+    private long sendCreditBytes;
+    private int receiveCreditBytes;
     private int unconsumedBytes;
     private long periodStartMillis;
     private long periodBytes;
     private long previousPeriodBytes;
     private boolean closed;
 
-    Circuit(RelayLink link, int id, Scheduler scheduler, Listener listener) {
+    Circuit(
+            RelayLink link,
+            int id,
+            int minWindowBytes,
+            @Nullable TrunkQueue trunk,
+            Scheduler scheduler,
+            Listener listener) {
+        this.minWindowBytes = minWindowBytes;
+        this.trunk = trunk;
+        sendCreditBytes = minWindowBytes;
+        receiveCreditBytes = minWindowBytes;
         this.link = link;
         this.id = id;
         this.scheduler = scheduler;
@@ -65,7 +84,7 @@ final class Circuit implements Connection.StreamWorker {
     void writeBytes(byte[] bytes) {
         if (!closed) {
             queue.writeBytes(bytes);
-            connection.scheduleOutbound(this);
+            scheduleData(bytes.length);
         }
     }
 
@@ -80,11 +99,11 @@ final class Circuit implements Connection.StreamWorker {
         periodBytes += byteCount;
         unconsumedBytes -= byteCount;
         int windowBytes = Math.clamp(
-                WINDOW_PERIOD_COUNT * Math.max(periodBytes, previousPeriodBytes), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+                WINDOW_PERIOD_COUNT * Math.max(periodBytes, previousPeriodBytes), minWindowBytes, MAX_WINDOW_BYTES);
         int creditBytes = windowBytes - unconsumedBytes - receiveCreditBytes;
-        if (!closed && creditBytes >= MIN_WINDOW_BYTES / 4) {
+        if (!closed && creditBytes >= minWindowBytes / 4) {
             receiveCreditBytes += creditBytes;
-            link.sendMessage(new RelayMessage.Credit(id, creditBytes));
+            sendControlMessage(new RelayMessage.Credit(id, creditBytes));
         }
     }
 
@@ -100,13 +119,29 @@ final class Circuit implements Connection.StreamWorker {
 
     void handleCredit(int byteCount) {
         sendCreditBytes = Math.min(MAX_WINDOW_BYTES, sendCreditBytes + byteCount);
-        connection.scheduleOutbound(this);
+        scheduleData(0);
+    }
+
+    void sendControlMessage(RelayMessage message) {
+        if (trunk == null) {
+            link.sendMessage(message);
+        } else {
+            trunk.addMessage(message);
+        }
+    }
+
+    private void scheduleData(int addedBytes) {
+        if (trunk == null) {
+            connection.scheduleOutbound(this);
+        } else {
+            trunk.addCircuit(this, addedBytes);
+        }
     }
 
     /** Discards the queued bytes, and tells the other side and the listener. */
     void close() {
         if (!closed) {
-            link.sendMessage(new RelayMessage.Close(id));
+            sendControlMessage(new RelayMessage.Close(id));
             handleClosed();
         }
     }
@@ -126,7 +161,13 @@ final class Circuit implements Connection.StreamWorker {
 
     @Override
     public long runSlice() {
-        int byteCount = (int) Math.min(sendCreditBytes, Math.min(getQueuedBytes(), connection.getChunkBytes()));
+        sendData(connection.getChunkBytes());
+        return CHUNK_COST;
+    }
+
+    /** Sends at most {@code maxBytes} of the queue, and returns how many. */
+    int sendData(int maxBytes) {
+        int byteCount = (int) Math.min(sendCreditBytes, Math.min(getQueuedBytes(), maxBytes));
         link.sendMessage(
                 new RelayMessage.Data(id, Arrays.copyOfRange(queue.getBuffer(), queueOffset, queueOffset + byteCount)));
         sendCreditBytes -= byteCount;
@@ -136,6 +177,6 @@ final class Circuit implements Connection.StreamWorker {
             queueOffset = 0;
         }
         listener.onSent(byteCount);
-        return CHUNK_COST;
+        return byteCount;
     }
 }

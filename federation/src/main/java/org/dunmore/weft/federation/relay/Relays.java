@@ -14,6 +14,7 @@ import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.peer.TrunkRole;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.RelayMessage;
@@ -28,6 +29,11 @@ public final class Relays {
     private static final int FORWARDED_OPENS_PER_SECOND = 4;
     private static final int ACCEPTED_OPENS_PER_SECOND = 16;
     private static final int OPEN_BURST_SECONDS = 8;
+
+    // The same for circuits between sites. A gateway's peer on a trunk opens them for its whole site.
+    private static final int MAX_CIRCUITS_PER_TRUNK = 8192;
+    private static final int SITE_OPENS_PER_SECOND = 32;
+    private static final int TRUNK_OPENS_PER_SECOND = 256;
 
     /** Data below this size is charged as a request, because credit alone would permit a million messages. */
     private static final int MIN_FREE_DATA_BYTES = 20;
@@ -44,6 +50,9 @@ public final class Relays {
     private final Map<String, RouteFinder> finders = new HashMap<>();
     private final RouteFinder.DialBudget dialBudget;
     private final RelayService service;
+    private final Gateways gateways;
+    private final TrunkService trunks;
+    private final Map<Peer, TokenBucket> trunkOpenBudgets = new HashMap<>();
     private final RouteReporter reporter;
     private final HomeRelays homes;
     private final RelayFallback fallback;
@@ -54,6 +63,8 @@ public final class Relays {
         this.context = context;
         this.peers = peers;
         service = new RelayService(context.scheduler(), links);
+        gateways = new Gateways(context, peers, links);
+        trunks = new TrunkService(context.scheduler(), peers, gateways, service);
         reporter = new RouteReporter(context, peers, links);
         fallback = new RelayFallback(context, peers, links, this::getFinder);
         homes = new HomeRelays(context, peers, links);
@@ -64,29 +75,53 @@ public final class Relays {
 
     /** Returns {@code protocol}, which is this node or a decorator of it, with relayed connections beside its sockets. */
     public Protocol addTunnels(Protocol protocol, TlsSession.Factory sessionFactory) {
-        tunnels = new TunnelProtocol(protocol, sessionFactory, context.scheduler(), peers, this::getFinder);
+        tunnels = new TunnelProtocol(
+                protocol,
+                sessionFactory,
+                context.scheduler(),
+                peers,
+                this::getFinder,
+                new TrunkPolicy(context, peers, gateways));
         return tunnels;
     }
 
     /** Returns the name of the server that relays the connection to {@code serverName}, or null. */
     public @Nullable String findRelayName(String serverName) {
-        Connection connection = peers.getDirectory().getPeer(serverName).getConnection();
-        Tunnel tunnel = tunnels == null || connection == null ? null : tunnels.findTunnel(connection.getId());
-        return tunnel == null ? null : tunnel.relay.getName();
+        Tunnel tunnel = findTunnel(serverName);
+        return tunnel == null || tunnel.usesTrunk ? null : tunnel.relay.getName();
+    }
+
+    /** Returns the name of the gateway through which the connection to {@code serverName} reaches a trunk, or null. */
+    public @Nullable String findGatewayName(String serverName) {
+        Tunnel tunnel = findTunnel(serverName);
+        return tunnel == null || !tunnel.usesTrunk ? null : tunnel.relay.getName();
+    }
+
+    /** Sets whether this server takes part in trunks. They need BBR, because one CUBIC connection cannot fill a lossy link. */
+    public void setTrunksEnabled(boolean enabled) {
+        gateways.setEnabled(enabled);
     }
 
     public void handleConnected(Connection connection) {
         String peerName = connection.getPeer().getName();
-        boolean relayed = findRelayName(peerName) != null;
-        connection.getPeer().setRelayed(relayed);
-        if (!relayed) {
+        Tunnel tunnel = findTunnel(peerName);
+        connection.getPeer().setRelayed(tunnel != null && !tunnel.usesTrunk);
+        if (tunnel != null && tunnel.usesTrunk) {
+            connection.setTrunkRole(TrunkRole.CIRCUIT);
+        } else if (tunnel == null) {
             RelayLink link = new RelayLink(connection, context.scheduler());
             links.put(peerName, link);
             reporter.handleLinkChanged(link);
+            trunks.advancePendingCircuits();
             if (tunnels != null) {
                 tunnels.scheduleDials();
             }
         }
+    }
+
+    public void handleHello(Connection connection) {
+        gateways.handleHello(connection);
+        trunks.advancePendingCircuits();
     }
 
     public void handleDisconnected(Connection connection) {
@@ -109,10 +144,12 @@ public final class Relays {
         }
         Circuit circuit = link.findCircuit(circuitMessage);
         if (message instanceof RelayMessage.Open request) {
-            if (circuit != null || request.circuitId() % 2 != 0) {
-                throw new MalformedDataException("circuit ID " + request.circuitId() + " is odd or in use");
-            }
+            requireNewId(request, circuit);
             return openCircuit(link, request);
+        }
+        if (message instanceof RelayMessage.TrunkOpen request) {
+            requireNewId(request, circuit);
+            return openTrunkCircuit(link, request);
         }
         if (circuit != null && message instanceof RelayMessage.Data data) {
             circuit.handleData(data.bytes());
@@ -143,6 +180,7 @@ public final class Relays {
                 }
             }
             case RelayMessage.Open request -> link.refuseCircuit(request);
+            case RelayMessage.TrunkOpen request -> link.refuseCircuit(request);
             case RelayMessage.Credit credit -> {
                 Circuit circuit = link.findCircuit(credit);
                 if (circuit != null) {
@@ -152,6 +190,11 @@ public final class Relays {
             case RelayMessage.Data _, RelayMessage.Close _ -> {}
         }
         return MESSAGE_COST;
+    }
+
+    private @Nullable Tunnel findTunnel(String serverName) {
+        Connection connection = peers.getDirectory().getPeer(serverName).getConnection();
+        return tunnels == null || connection == null ? null : tunnels.findTunnel(connection.getId());
     }
 
     private boolean openCircuit(RelayLink link, RelayMessage.Open request) {
@@ -172,6 +215,29 @@ public final class Relays {
                         && tunnels.acceptTunnel(link, request);
     }
 
+    private static void requireNewId(RelayMessage.CircuitMessage request, @Nullable Circuit existing) {
+        if (existing != null || request.circuitId() % 2 != 0) {
+            throw new MalformedDataException("circuit ID " + request.circuitId() + " is odd or in use");
+        }
+    }
+
+    private boolean openTrunkCircuit(RelayLink link, RelayMessage.TrunkOpen request) {
+        Peer caller = peers.getDirectory().findPeerByNameHash(request.callerHash());
+        Peer target = peers.getDirectory().findPeerByNameHash(request.targetHash());
+        if (caller == null || target == null || link.circuits.size() >= MAX_CIRCUITS_PER_TRUNK) {
+            return false;
+        }
+        int rate = link.getPeer().isShared() ? TRUNK_OPENS_PER_SECOND : SITE_OPENS_PER_SECOND;
+        if (!trunkOpenBudgets
+                .computeIfAbsent(link.getPeer(), _ -> new TokenBucket(rate, rate * OPEN_BURST_SECONDS))
+                .tryAcquire(context.scheduler().getNow())) {
+            return false;
+        }
+        return target.getName().equals(context.getServerName())
+                ? tunnels != null && tunnels.acceptTrunkTunnel(link, request, caller)
+                : trunks.forwardCircuit(link, request, caller, target);
+    }
+
     private RouteFinder getFinder(Peer target) {
         return finders.computeIfAbsent(
                 target.getName(), _ -> new RouteFinder(context, peers, homes, links, dialBudget, target));
@@ -183,6 +249,7 @@ public final class Relays {
         }
         fallback.renewSearches();
         reporter.renewDials();
+        trunks.renewTrunks();
         for (RelayLink link : links.values()) {
             if (!link.circuits.isEmpty() || registeredLinks.contains(link)) {
                 link.connection.markUsed();

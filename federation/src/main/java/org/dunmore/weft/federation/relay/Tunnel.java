@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -12,14 +13,16 @@ import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
-import org.dunmore.weft.federation.wire.RelayMessage;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One end of a relayed connection: TLS over a {@link Circuit}, which the {@link Protocol} sees as a socket. Circuit
  * callbacks only queue their input, because they run inside that protocol.
  */
 final class Tunnel implements Circuit.Listener, TlsSession.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Tunnel.class);
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 4000;
     private static final int HANDSHAKE_TIMEOUT_ROUND_TRIPS = 10;
 
@@ -28,10 +31,14 @@ final class Tunnel implements Circuit.Listener, TlsSession.Listener {
     private static final byte[] ECHO_REQUEST_FRAME = {(byte) 0xFF, 0};
     private static final byte[] ECHO_REPLY_FRAME = {(byte) 0xFF, 1};
     private static final long ECHO_INTERVAL_MILLIS = 5000;
+    private static final long MAX_ECHO_REPLY_DELAY_MILLIS = 1000;
     private static final long ECHO_TIMEOUT_MILLIS = 10_000;
 
     /** An echo also has the time in which 16 kbit/s delivers the bytes that may be ahead of it, up to this limit. */
     private static final long MAX_ECHO_QUEUE_MILLIS = 50_000;
+
+    /** The same on a trunk, where the ends can connect directly. */
+    private static final long MAX_TRUNK_ECHO_QUEUE_MILLIS = 10_000;
 
     private static final int MIN_BYTES_PER_MILLISECOND = 2;
 
@@ -58,6 +65,7 @@ final class Tunnel implements Circuit.Listener, TlsSession.Listener {
     final Peer peer;
     final Peer relay;
     final boolean outbound;
+    final boolean usesTrunk;
 
     /** The protocol's ID; 0 for an inbound tunnel before TLS completes. */
     long connectionId;
@@ -66,6 +74,7 @@ final class Tunnel implements Circuit.Listener, TlsSession.Listener {
     private final Owner owner;
     private final Alarm alarm;
     private final long expiryMillis;
+    private final @Nullable TrunkDeadline trunkDeadline;
     private ByteWriter input = new ByteWriter();
     private final ArrayDeque<byte[]> receivedFrames = new ArrayDeque<>();
     private final List<byte[]> unsentFrames = new ArrayList<>();
@@ -87,6 +96,7 @@ final class Tunnel implements Circuit.Listener, TlsSession.Listener {
     /** When the handshake or the pending echo times out. */
     private long deadline;
 
+    private long echoReplyMillis;
     private boolean echoReplyDue;
     private boolean secured;
     private boolean reading = true;
@@ -98,13 +108,17 @@ final class Tunnel implements Circuit.Listener, TlsSession.Listener {
             Owner owner,
             Peer peer,
             RouteFinder.Route route,
-            RelayMessage.@Nullable Open request,
-            long delayMillis) {
+            boolean usesTrunk,
+            boolean outbound,
+            long delayMillis,
+            Function<Circuit.Listener, Circuit> circuitFactory) {
         this.scheduler = scheduler;
         this.owner = owner;
         this.peer = peer;
         relay = route.relay().getPeer();
-        outbound = request == null;
+        this.outbound = outbound;
+        this.usesTrunk = usesTrunk;
+        trunkDeadline = usesTrunk ? new TrunkDeadline(route.roundTripMillis()) : null;
         alarm = new Alarm(scheduler, () -> owner.scheduleTunnel(this));
         startMillis = scheduler.getNow() + delayMillis;
         long handshakeTimeoutMillis =
@@ -112,10 +126,13 @@ final class Tunnel implements Circuit.Listener, TlsSession.Listener {
         // The accepting end does not know the round trip of the far hop, and leaves the short timeout to the other end.
         deadline = startMillis + handshakeTimeoutMillis + (outbound ? 0 : ECHO_TIMEOUT_MILLIS);
         expiryMillis = route.provisional() ? startMillis + PROVISIONAL_LIFETIME_MILLIS : Scheduler.NEVER;
-        circuit = request == null
-                ? route.relay().openCircuit(true, peer.getName(), this)
-                : route.relay().acceptCircuit(request, this);
+        circuit = circuitFactory.apply(this);
         alarm.wakeAt(startMillis);
+    }
+
+    /** Returns whether the tunnel has ended because its trunk was too slow for a gap. */
+    boolean isGapOverdue() {
+        return trunkDeadline != null && trunkDeadline.isGapOverdue();
     }
 
     void sendFrame(byte[] frame) {
@@ -146,10 +163,16 @@ final class Tunnel implements Circuit.Listener, TlsSession.Listener {
             } catch (MalformedDataException e) {
                 close();
             }
-            long queueMillis = Math.min(
-                    MAX_ECHO_QUEUE_MILLIS, (outputBytes + inputBytes - confirmedBytes) / MIN_BYTES_PER_MILLISECOND);
-            long closeMillis = Math.min(expiryMillis, reading ? deadline + queueMillis : Scheduler.NEVER);
-            if (now >= closeMillis) {
+            long closeMillis = Math.min(expiryMillis, reading ? deadline + getEchoQueueMillis() : Scheduler.NEVER);
+            boolean hasSlowEchoes = trunkDeadline != null && trunkDeadline.hasSlowEchoes();
+            if (now >= closeMillis || hasSlowEchoes || isGapOverdue()) {
+                LOG.debug(
+                        "Circuit to {} through {} timed out, secured: {}, slow echoes: {}, gap overdue: {}",
+                        peer.getName(),
+                        relay.getName(),
+                        secured,
+                        hasSlowEchoes,
+                        isGapOverdue());
                 close();
             } else {
                 alarm.wakeAt(closeMillis);
@@ -162,6 +185,22 @@ final class Tunnel implements Circuit.Listener, TlsSession.Listener {
             }
             owner.handleClosed(this);
         }
+    }
+
+    private long getEchoQueueMillis() {
+        return Math.min(
+                usesTrunk ? MAX_TRUNK_ECHO_QUEUE_MILLIS : MAX_ECHO_QUEUE_MILLIS,
+                (outputBytes + inputBytes - confirmedBytes) / MIN_BYTES_PER_MILLISECOND);
+    }
+
+    private void handleEchoReply() {
+        if (trunkDeadline != null) {
+            long requestMillis = nextEchoMillis - ECHO_INTERVAL_MILLIS;
+            LOG.debug("The echo of {} took {} ms", peer.getName(), scheduler.getNow() - requestMillis);
+            trunkDeadline.recordEcho(scheduler.getNow() - requestMillis - getEchoQueueMillis());
+        }
+        deadline = Scheduler.NEVER;
+        confirmedBytes = echoTransferredBytes;
     }
 
     private void readInput(Protocol protocol, TlsSession tls) {
@@ -186,10 +225,10 @@ final class Tunnel implements Circuit.Listener, TlsSession.Listener {
             while (!receivedFrames.isEmpty()) {
                 byte[] frame = receivedFrames.remove();
                 if (Arrays.equals(frame, ECHO_REQUEST_FRAME)) {
+                    echoReplyMillis = echoReplyDue ? echoReplyMillis : scheduler.getNow() + MAX_ECHO_REPLY_DELAY_MILLIS;
                     echoReplyDue = true;
                 } else if (Arrays.equals(frame, ECHO_REPLY_FRAME)) {
-                    deadline = Scheduler.NEVER;
-                    confirmedBytes = echoTransferredBytes;
+                    handleEchoReply();
                 } else {
                     protocol.onFrame(connectionId, frame);
                 }
@@ -201,15 +240,22 @@ final class Tunnel implements Circuit.Listener, TlsSession.Listener {
         int[] frameLengths =
                 unsentFrames.stream().mapToInt(frame -> frame.length).toArray();
         long now = scheduler.getNow();
+        if (trunkDeadline != null) {
+            unsentFrames.forEach(frame -> trunkDeadline.recordSentFrame(frame, now));
+        }
         if (frameLengths.length > 0 && deadline == Scheduler.NEVER && now >= nextEchoMillis) {
             unsentFrames.addFirst(ECHO_REQUEST_FRAME);
             nextEchoMillis = now + ECHO_INTERVAL_MILLIS;
             deadline = now + ECHO_TIMEOUT_MILLIS;
             echoTransferredBytes = outputBytes + inputBytes;
         }
-        if (echoReplyDue) {
+        // The protocol responds to the frames behind a request, and on a trunk the reply saves a record by waiting for
+        // that.
+        if (echoReplyDue && (!usesTrunk || frameLengths.length > 0 || now >= echoReplyMillis)) {
             unsentFrames.addFirst(ECHO_REPLY_FRAME);
             echoReplyDue = false;
+        } else if (echoReplyDue) {
+            alarm.wakeAt(echoReplyMillis);
         }
         if (!unsentFrames.isEmpty()) {
             tls.sendFrames(unsentFrames);

@@ -3,6 +3,8 @@ package org.dunmore.weft.federation.relay;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,9 +46,14 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
     private final Scheduler scheduler;
     private final PeerManager peers;
     private final Function<Peer, RouteFinder> finders;
+    private final TrunkPolicy trunkPolicy;
     private final Alarm dialAlarm;
     private final Map<Long, Dial> dials = new LinkedHashMap<>();
     private final Long2ObjectOpenHashMap<Tunnel> tunnels = new Long2ObjectOpenHashMap<>();
+
+    /** The connection IDs of the TCP dials that stay open in case their circuit over a trunk fails its handshake. */
+    private final LongSet fallbackSocketIds = new LongOpenHashSet();
+
     private final Map<Peer, Set<Tunnel>> handshakesByRelay = new HashMap<>();
     private final SequencedSet<Tunnel> scheduledTunnels = new LinkedHashSet<>();
     private List<Effect> effects = new ArrayList<>();
@@ -62,8 +69,10 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
             TlsSession.Factory sessionFactory,
             Scheduler scheduler,
             PeerManager peers,
-            Function<Peer, RouteFinder> finders) {
+            Function<Peer, RouteFinder> finders,
+            TrunkPolicy trunkPolicy) {
         super(delegate);
+        this.trunkPolicy = trunkPolicy;
         this.sessionFactory = sessionFactory;
         this.scheduler = scheduler;
         this.peers = peers;
@@ -99,8 +108,31 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
         }
         RouteFinder.Route route =
                 new RouteFinder.Route(relay, relay.getPeer().getResponseRoundTripMillis(), hasAddress);
-        handshakes.add(new Tunnel(scheduler, this, caller, route, request, delayMillis));
+        handshakes.add(new Tunnel(
+                scheduler, this, caller, route, false, false, delayMillis, end -> relay.acceptCircuit(request, end)));
         return true;
+    }
+
+    /** Like {@link #acceptTunnel}, for a circuit from another site. */
+    boolean acceptTrunkTunnel(RelayLink gateway, RelayMessage.TrunkOpen request, Peer caller) {
+        Set<Tunnel> handshakes = getHandshakes(gateway.getPeer());
+        if (!trunkPolicy.acceptsCircuit(gateway.getPeer(), caller) || handshakes.size() >= MAX_HANDSHAKES_PER_RELAY) {
+            return false;
+        }
+        RouteFinder.Route route =
+                new RouteFinder.Route(gateway, Math.max(0, trunkPolicy.findRoundTripMillis(caller)), false);
+        handshakes.add(new Tunnel(
+                scheduler, this, caller, route, true, false, 0, end -> gateway.acceptTrunkCircuit(request, end)));
+        return true;
+    }
+
+    @Override
+    public void onClosed(long connectionId) {
+        // A socket that shares the ID of a tunnel was only its fallback.
+        fallbackSocketIds.remove(connectionId);
+        if (!tunnels.containsKey(connectionId)) {
+            delegate.onClosed(connectionId);
+        }
     }
 
     @Override
@@ -131,12 +163,16 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
     @Override
     public long handleSecured(Tunnel tunnel, ServerCertificate certificate, int roundTripMillis) {
         if (tunnel.outbound) {
+            closeFallbackSocket(tunnel.connectionId);
             delegate.onSecured(tunnel.connectionId, certificate);
             return tunnel.connectionId;
         }
         getHandshakes(tunnel.relay).remove(tunnel);
         acceptedTunnel = tunnel;
-        long connectionId = delegate.onAccepted(certificate, roundTripMillis, roundTripMillis);
+        // The handshake has waited in the gateways' queues, so it overstates the distance.
+        int pathMillis = tunnel.usesTrunk ? trunkPolicy.findRoundTripMillis(tunnel.peer) : -1;
+        int millis = pathMillis < 0 ? roundTripMillis : Math.min(pathMillis, roundTripMillis);
+        long connectionId = delegate.onAccepted(certificate, millis, millis);
         acceptedTunnel = null;
         tunnels.put(connectionId, tunnel);
         return connectionId;
@@ -145,10 +181,46 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
     @Override
     public void handleClosed(Tunnel tunnel) {
         getHandshakes(tunnel.relay).remove(tunnel);
-        if (tunnels.remove(tunnel.connectionId, tunnel)) {
+        if (!tunnels.remove(tunnel.connectionId, tunnel)) {
+            return;
+        }
+        if (tunnel.usesTrunk) {
+            trunkPolicy.recordEndedCircuit(tunnel);
+        } else {
             finders.apply(tunnel.peer).recordClosed(tunnel.relay);
+        }
+        if (fallbackSocketIds.remove(tunnel.connectionId)) {
+            effects.add(new Effect.Secure(tunnel.connectionId));
+        } else {
             delegate.onClosed(tunnel.connectionId);
         }
+    }
+
+    private void closeFallbackSocket(long connectionId) {
+        if (fallbackSocketIds.remove(connectionId)) {
+            effects.add(new Effect.Close(connectionId));
+        }
+    }
+
+    /** Returns the first hop if the TCP dial {@code connectionId} should become a circuit over a trunk. */
+    private @Nullable RelayLink selectGateway(long connectionId) {
+        Peer target = peers.getPlanner().findDialedPeer(connectionId);
+        return target == null ? null : trunkPolicy.selectGateway(target);
+    }
+
+    private boolean openTrunkTunnel(long connectionId) {
+        RelayLink gateway = selectGateway(connectionId);
+        if (gateway == null) {
+            return false;
+        }
+        Peer target = requireNonNull(peers.getPlanner().findDialedPeer(connectionId));
+        RouteFinder.Route route = new RouteFinder.Route(gateway, target.getRoundTripMillis(), false);
+        Tunnel tunnel = new Tunnel(
+                scheduler, this, target, route, true, true, 0, end -> trunkPolicy.openCircuit(gateway, target, end));
+        tunnel.connectionId = connectionId;
+        tunnels.put(connectionId, tunnel);
+        fallbackSocketIds.add(connectionId);
+        return true;
     }
 
     private Set<Tunnel> getHandshakes(Peer relay) {
@@ -176,11 +248,19 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
                 }
                 yield true;
             }
-            case Effect.Secure(long id) -> openTunnel(id);
+            case Effect.Dial(long id, String _) -> {
+                // The connection to the gateway opens while TCP's handshake crosses the link.
+                var _ = selectGateway(id);
+                yield false;
+            }
+            case Effect.Secure(long id) -> openTunnel(id) || openTrunkTunnel(id);
             case Effect.Send(long id, byte[] frame) -> applyToTunnel(id, tunnel -> tunnel.sendFrame(frame));
             case Effect.SetReading(long id, boolean enabled) -> applyToTunnel(id, tunnel -> tunnel.setReading(enabled));
             case Effect.RefuseInput(long id) -> applyToTunnel(id, tunnel -> tunnel.setReading(false));
-            case Effect.Close(long id) -> dials.remove(id) != null || applyToTunnel(id, Tunnel::close);
+            case Effect.Close(long id) -> {
+                closeFallbackSocket(id);
+                yield dials.remove(id) != null || applyToTunnel(id, Tunnel::close);
+            }
             default -> false;
         };
     }
@@ -196,10 +276,19 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
     private boolean openTunnel(long connectionId) {
         Dial dial = dials.remove(connectionId);
         if (dial != null) {
-            Tunnel tunnel = new Tunnel(scheduler, this, dial.target, requireNonNull(dial.route), null, 0);
+            RouteFinder.Route route = requireNonNull(dial.route);
+            Tunnel tunnel = new Tunnel(
+                    scheduler,
+                    this,
+                    dial.target,
+                    route,
+                    false,
+                    true,
+                    0,
+                    end -> route.relay().openCircuit(true, dial.target.getName(), end));
             tunnel.connectionId = connectionId;
             tunnels.put(connectionId, tunnel);
-            if (!dial.route.relay().connection.isOpen()) {
+            if (!route.relay().connection.isOpen()) {
                 tunnel.close();
             }
         }

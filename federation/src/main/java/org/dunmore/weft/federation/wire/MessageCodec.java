@@ -283,7 +283,7 @@ public final class MessageCodec {
                         EventId.read(in),
                         in.readBoolean(),
                         in.readBoolean() ? ErasureProof.read(in) : null);
-            case 42, 43, 44, 45, 46, 47, 48, 208 -> new Message.Relay(RelayCodec.decode(type, in));
+            case 42, 43, 44, 45, 46, 47, 48, 208, 209 -> new Message.Relay(RelayCodec.decode(type, in));
             case LinkCodec.REPORT, LinkCodec.GRANT, LinkCodec.RECEIPT, LinkCodec.INTERVAL ->
                 new Message.LinkControl(LinkCodec.decode(type, in));
             case 71 -> new Message.Busy(in.readVarint(), in.readVarint());

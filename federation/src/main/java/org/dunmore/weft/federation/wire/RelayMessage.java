@@ -29,6 +29,15 @@ public sealed interface RelayMessage {
      */
     record Open(int circuitId, boolean forward, String serverName) implements CircuitMessage {}
 
+    /**
+     * Opens one hop of a circuit between two sites. The hashes are those of {@code Peer.getNameHash}.
+     *
+     * @param windowBytes the initial credit of this hop in each direction
+     */
+    record TrunkOpen(int circuitId, int windowBytes, long callerHash, long targetHash) implements CircuitMessage {
+        public static final String FEATURE = "trunks";
+    }
+
     record Data(int circuitId, byte[] bytes) implements CircuitMessage {
         public static final int MAX_BYTES = Message.PackChunk.MAX_BYTES;
     }

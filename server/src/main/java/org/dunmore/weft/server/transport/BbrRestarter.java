@@ -17,6 +17,9 @@ final class BbrRestarter {
     /** The start-up after a restart would send at three to five times the link's rate. */
     private static final double STARTUP_RATE_GAIN = 1.1;
 
+    /** A socket that has sent all its bytes has measured its writer's rate, which may rise, and not the link's. */
+    private static final double IDLE_STARTUP_RATE_GAIN = 2;
+
     private static final long STARTUP_MICROS = 4_500_000;
 
     private final Channel channel;
@@ -52,7 +55,7 @@ final class BbrRestarter {
                 && TcpOptions.restartBbr(channel, last.smoothedRoundTripMicros() / 1000)) {
             startMicros = Sockets.getNowMicros();
             double rate = Math.max(deliveredBytes * 1e6 / SAMPLE_MICROS, (double) last.deliveryRate());
-            rateLimiter.accept(STARTUP_RATE_GAIN * rate);
+            rateLimiter.accept((last.unsentBytes() == 0 ? IDLE_STARTUP_RATE_GAIN : STARTUP_RATE_GAIN) * rate);
             Sockets.scheduleWhileOpen(channel, STARTUP_MICROS, () -> rateLimiter.accept(PacingPolicy.UNLIMITED));
         }
     }
