@@ -51,6 +51,12 @@ final class SimulateScenarioCommand implements Callable<Integer> {
     private int bodiesPerEvent = 1;
 
     @Option(
+            names = "--fill-run-length",
+            paramLabel = "N",
+            description = "The most events of a fill that one server writes in a row (default: ${DEFAULT-VALUE}).")
+    private int fillRunLength = SimulatedTraffic.FILL_RUN_LENGTH;
+
+    @Option(
             names = "--cpu-cost",
             paramLabel = "FACTOR",
             description = "Multiplies the simulated time that work takes; 0 makes it free (default: 1, one core).")
@@ -70,6 +76,9 @@ final class SimulateScenarioCommand implements Callable<Integer> {
         if (bodiesPerEvent < 1 || bodiesPerEvent > 64) {
             throw new IllegalArgumentException("--join-bodies is " + bodiesPerEvent + ", expected 1 to 64");
         }
+        if (fillRunLength < 1) {
+            throw new IllegalArgumentException("--fill-run-length is " + fillRunLength + ", expected at least 1");
+        }
         if (!(cpuCostFactor >= 0 && cpuCostFactor <= 1000)) {
             throw new IllegalArgumentException("--cpu-cost is " + cpuCostFactor + ", expected 0 to 1000");
         }
@@ -77,7 +86,7 @@ final class SimulateScenarioCommand implements Callable<Integer> {
         Scenario scenario = scenarioOptions.readScenario();
         SimulatedRun run = new SimulatedRun(
                 interruption == Interruption.NONE ? scenario : addInterruptStep(scenario),
-                new SimulatedRun.Options(scale, bodiesPerEvent, cpuCostFactor, measuresIdle));
+                new SimulatedRun.Options(scale, bodiesPerEvent, cpuCostFactor, measuresIdle, fillRunLength));
         if (printsFrames) {
             run.getSimulation().setTraceOutput(System.out::println);
             run.getSimulation().traceFrames();

@@ -42,9 +42,14 @@ final class SimulatedRun {
      *
      * @param scale multiplies the sizes of fills, and the rates of loads and links
      * @param bodiesPerEvent the messages of a fill that are joined into one event
+     * @param fillRunLength the most events of a fill that one server writes in a row
      * @param cpuCostFactor multiplies the simulated time that honest servers' work takes on one core
      */
-    record Options(double scale, int bodiesPerEvent, double cpuCostFactor, boolean measuresIdle) {}
+    record Options(double scale, int bodiesPerEvent, double cpuCostFactor, boolean measuresIdle, int fillRunLength) {
+        Options(double scale, int bodiesPerEvent, double cpuCostFactor, boolean measuresIdle) {
+            this(scale, bodiesPerEvent, cpuCostFactor, measuresIdle, SimulatedTraffic.FILL_RUN_LENGTH);
+        }
+    }
 
     private final Scenario scenario;
     private final Options options;
@@ -227,7 +232,7 @@ final class SimulatedRun {
             case Step.Fill fill -> {
                 int messageCount = (int) Math.round(fill.messageCount() * options.scale);
                 largeTransferBytes = (long) LARGE_TRANSFER_BYTES_PER_MESSAGE * messageCount;
-                traffic.fillRooms(fill, messageCount, options.bodiesPerEvent);
+                traffic.fillRooms(fill, messageCount, options.bodiesPerEvent, options.fillRunLength);
             }
             case Step.ServerFault fault -> applyFault(fault);
             case Step.AwaitConvergence await -> awaitConvergence(index, Math.round(await.timeoutSeconds() * 1000));

@@ -33,7 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** A scenario's rooms and messages in the simulator. Each server has one user, and no state changes follow set-up. */
 final class SimulatedTraffic {
     /** A fill sends runs of this many messages from one server, because every receiver verifies a signature a run. */
-    private static final int FILL_RUN_LENGTH = 100;
+    static final int FILL_RUN_LENGTH = 100;
 
     private static final long SETUP_TIMEOUT_MILLIS = 600_000;
 
@@ -207,7 +207,7 @@ final class SimulatedTraffic {
     }
 
     /** Sends the text of {@code messageCount} messages, {@code bodiesPerEvent} of them in each event. */
-    void fillRooms(Step.Fill fill, int messageCount, int bodiesPerEvent) {
+    void fillRooms(Step.Fill fill, int messageCount, int bodiesPerEvent, int maxRunLength) {
         List<Population.Room> rooms = population.rooms().stream()
                 .filter(room -> room.className().equals(fill.roomClass())
                         && room.servers().stream()
@@ -220,8 +220,8 @@ final class SimulatedTraffic {
         boolean hasFewRooms = rooms.size() <= MAX_EVENLY_FILLED_ROOM_COUNT;
         WeightedSampler sampler = new WeightedSampler(rooms.size(), index -> Math.pow(index + 1, -roomZipf));
         int runLength = hasFewRooms
-                ? FILL_RUN_LENGTH
-                : Math.clamp(messageCount / bodiesPerEvent / rooms.size() / RUNS_PER_ROOM, 1, FILL_RUN_LENGTH);
+                ? maxRunLength
+                : Math.clamp(messageCount / bodiesPerEvent / rooms.size() / RUNS_PER_ROOM, 1, maxRunLength);
         for (int sentCount = 0; sentCount < messageCount; ) {
             Population.Room room = rooms.get(
                     hasFewRooms
