@@ -25,9 +25,6 @@ public interface Protocol {
     /** The TLS application protocol name, which carries the wire format version. */
     String APPLICATION_PROTOCOL = "weft/3";
 
-    /** The feature of a server that takes invites and their rooms from the mailbox. */
-    String MAILED_INVITES_FEATURE = "mailed-invites";
-
     /** The optional features that this version names to its peers. */
     List<String> FEATURES = RoomVersionFeatures.listFeatures(
             MediaMessage.FEATURE,
@@ -38,7 +35,6 @@ public interface Protocol {
             MailboxMessage.HomeRequest.FEATURE,
             BatchCodec.FEATURE,
             IdShortener.FEATURE,
-            MAILED_INVITES_FEATURE,
             CiphertextCodec.FEATURE,
             AbbreviatedPacks.FEATURE,
             LinkMessage.FEATURE,

@@ -211,7 +211,6 @@ public final class Mailbox implements MailboxGateway {
             receiver.handleHello(connection);
         }
         homes.handleHello(connection);
-        topics.handleHello(connection);
         homeRecords.handleHello();
         streamQueues()
                 .filter(queue -> queue.isPending() && queue.mayUsePeer(connection.getPeer()))

@@ -1,12 +1,8 @@
 package org.dunmore.weft.federation.mailbox;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
-import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
-import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +35,6 @@ public final class PayloadTopics {
     private final MailboxContext context;
     private final OutboundQueues queues;
     private final Map<Integer, Topic> topicsByType = new HashMap<>();
-    private final Set<String> namesWithoutFeature = new HashSet<>();
     private boolean isStarted;
 
     PayloadTopics(MailboxContext context, OutboundQueues queues) {
@@ -65,7 +60,7 @@ public final class PayloadTopics {
         Availability availability = context.peers().getAvailability(peer.getName());
         return isStarted
                 && (availability == Availability.REACHABLE || availability == Availability.UNREACHABLE)
-                && !namesWithoutFeature.contains(peer.getName())
+                && !context.peers().lacksHomeRequests(peer.getName())
                 && (isOwnSiteCamp() || isCamp(peer));
     }
 
@@ -86,14 +81,6 @@ public final class PayloadTopics {
 
     void startTopics() {
         isStarted = true;
-    }
-
-    void handleHello(Connection connection) {
-        if (connection.hasFeature(Protocol.MAILED_INVITES_FEATURE)) {
-            namesWithoutFeature.remove(connection.getPeer().getName());
-        } else {
-            namesWithoutFeature.add(connection.getPeer().getName());
-        }
     }
 
     @Nullable

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.Message;
@@ -244,7 +243,7 @@ class HomeInviteTest {
                         message -> message instanceof Message.Hello hello && server.getIndex() == HUB_SIZE + 1
                                 ? new Message.Hello(
                                         hello.features().stream()
-                                                .filter(name -> !name.equals(Protocol.MAILED_INVITES_FEATURE))
+                                                .filter(name -> !name.equals(MailboxMessage.HomeRequest.FEATURE))
                                                 .toList(),
                                         hello.siteName())
                                 : message));
