@@ -74,6 +74,7 @@ final class RetentionEnforcer {
     private final long quarantineMillis;
     private final ArrivalTimes arrivals;
     private final ReplicatedExpiries replicatedExpiries;
+    private final RetentionErasures erasures;
     private final long startMillis;
     private final Map<Room, LimitedRoom> limitedRooms = new HashMap<>();
 
@@ -95,6 +96,7 @@ final class RetentionEnforcer {
         startMillis = context.scheduler().getNow();
         arrivals = new ArrivalTimes(context.store(), timers);
         replicatedExpiries = new ReplicatedExpiries(context);
+        erasures = new RetentionErasures(context, views, jobs, signer);
     }
 
     /** Hides the messages that had expired before the start, before it returns. */
@@ -149,6 +151,7 @@ final class RetentionEnforcer {
                 replicatedExpiries.storeIgnoredPolicies(room);
             }
         }
+        erasures.startRepeating();
         new ArrivalRestorer(context, gateway, jobs, arrivals).startRestoring();
         scheduleMarks();
     }
@@ -413,15 +416,20 @@ final class RetentionEnforcer {
             }
             int position = readRow(ERASED_END_ROW);
             int endPosition = Math.min(erasableEndPosition, position + MAX_ROWS_PER_SLICE);
+            StoredEvent lastMessage = null;
             for (int count = 0;
                     position < endPosition && erasureCredit >= 1 && count < ErasureEvents.MAX_PROOFS;
                     position++) {
                 StoredEvent event = room.getEvent(position);
                 if (!event.isState() && signer.maySign(room, event) && event.getErasureProof() == null) {
                     signer.eraseOwnEvent(room, event);
+                    lastMessage = event;
                     erasureCredit--;
                     count++;
                 }
+            }
+            if (lastMessage != null) {
+                erasures.recordErasure(room, lastMessage);
             }
             updateRow(ERASED_END_ROW, position);
             return position < erasableEndPosition && erasureCredit >= 1;

@@ -267,7 +267,7 @@ public final class MediaService {
 
     /** Deletes an upload that a backup or an outdated replica has returned after its erasure, unless an event cites it. */
     private void repeatErasure(MediaId id) {
-        if (uncitedFiles.isUpload(id) && UncitedFiles.isErased(context.node().store(), id)) {
+        if (uncitedFiles.needsDeletion(id)) {
             context.node().store().put(createDeletionKey(id), new byte[0]);
             deferredDeletions.add(id);
             deleteAfterSync(id);
@@ -495,6 +495,9 @@ public final class MediaService {
             boolean endsRetention = context.files().isRetained(id)
                     && streamLocalSenders(id).noneMatch(sender -> sender.equals(uploader));
             if ((!isCited || endsRetention) && uploader != null && mustDeferDeletion(id)) {
+                if (!isCited && uncitedFiles.isUpload(id)) {
+                    uncitedFiles.setDeletionPending(id, true);
+                }
                 if (!isCited && !mayLackCitations.test(id)) {
                     revocations.revokeGrants(id);
                 }
@@ -503,6 +506,7 @@ public final class MediaService {
                 return;
             }
             if (deferredDeletions.remove(id) && isCited) {
+                uncitedFiles.setDeletionPending(id, false);
                 canceledDeletionListener.accept(id);
             }
             CompletableFuture<?> deletion = completedFuture(null);

@@ -26,6 +26,9 @@ final class UncitedFiles {
     /** The upload was deleted with its last citation, or by the operator. An erased event names no file, so only this shows it. */
     private static final byte[] ERASED = {2};
 
+    /** A further byte after one of the first two values says that the upload is deleted, unless a lost event that cites it returns. */
+    private static final int PENDING_LENGTH = 2;
+
     private static final int MAX_EXAMINED_CITATIONS = 64;
 
     private final KeyValueStore store;
@@ -62,7 +65,7 @@ final class UncitedFiles {
     /** Returns whether this server supplies the file to whoever names it. After a data loss, only a denial awaits unreachable servers. */
     Status getUploadStatus(MediaId id) {
         byte[] usage = store.get(createKey(Table.CITED_UPLOADS, id));
-        if (endsRight(usage)) {
+        if (endsRight(usage) || isPending(usage)) {
             return Status.UNAVAILABLE;
         }
         if (isUncitedUpload(id)
@@ -122,7 +125,24 @@ final class UncitedFiles {
     }
 
     private static boolean endsRight(byte @Nullable [] usage) {
-        return Arrays.equals(usage, CITED_IN_CLEARTEXT) || Arrays.equals(usage, ERASED);
+        return usage != null && usage[0] != CITED_BY_ENCRYPTED_EVENTS[0];
+    }
+
+    /** Records that the deletion of a cited upload is deferred, so that it outlasts a further data loss, or that a citation has canceled it. */
+    void setDeletionPending(MediaId id, boolean isPending) {
+        byte[] key = createKey(Table.CITED_UPLOADS, id);
+        byte[] usage = store.get(key);
+        if (usage != null && !Arrays.equals(usage, ERASED)) {
+            store.put(key, Arrays.copyOf(usage, isPending ? PENDING_LENGTH : 1));
+        }
+    }
+
+    boolean needsDeletion(MediaId id) {
+        return isUpload(id) && (isErased(store, id) || isPending(store.get(createKey(Table.CITED_UPLOADS, id))));
+    }
+
+    private static boolean isPending(byte @Nullable [] usage) {
+        return usage != null && usage.length == PENDING_LENGTH;
     }
 
     /** Records that the file was supplied for its ID. The redaction of a citation would not reach a grant, so a cited file gets none. */

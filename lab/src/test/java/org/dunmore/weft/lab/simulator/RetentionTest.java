@@ -175,19 +175,21 @@ class RetentionTest {
 
     @Test
     void restoreKeepsAnErasureWhoseProofWasPublished() {
-        assertRestoreKeepsErasure(40_000);
+        assertRestoreKeepsErasure(40_000, false);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the replaced disk has a proof until its republication",
-            withExceptions = AssertionError.class)
     void restoreKeepsAnErasureWhoseProofWasNotYetPublished() {
-        assertRestoreKeepsErasure(2000);
+        assertRestoreKeepsErasure(2000, false);
+    }
+
+    @Test
+    void wipeKeepsAnErasureWhoseProofWasNotYetPublished() {
+        assertRestoreKeepsErasure(2000, true);
     }
 
     /** Restores the origin {@code delayMillis} after it has erased a message, under a policy that no longer expires it. */
-    private void assertRestoreKeepsErasure(long delayMillis) {
+    private void assertRestoreKeepsErasure(long delayMillis, boolean isWiped) {
         simulation.enableServerLogs();
         List.of(0, 1, 2).forEach(index -> fixture.restartServer(index, _ -> {}));
         EventId messageId = fixture.sendMessage(1);
@@ -200,16 +202,22 @@ class RetentionTest {
                 LIFETIME_MILLIS + 2 * QUARANTINE_MILLIS,
                 () -> "the message is not erased");
         setPolicy(0, Duration.ofDays(100).toMillis());
+        EventId laterId = fixture.sendMessage(1);
         simulation.runFor(delayMillis);
 
         fixture.restartServer(1, server -> {
             SimulatedServer.Snapshot replaced = server.takeSnapshot();
-            server.restoreBackup(backup);
-            server.salvageEvents(replaced);
+            if (isWiped) {
+                server.wipeDisk();
+            } else {
+                server.restoreBackup(backup);
+                server.salvageEvents(replaced);
+            }
         });
         simulation.runFor(120_000);
 
-        assertThat(List.of(0, 1, 2)).allMatch(index -> fixture.isErased(index, messageId));
+        assertThat(List.of(0, 1, 2))
+                .allMatch(index -> fixture.isErased(index, messageId) && !fixture.isErased(index, laterId));
     }
 
     /** Advances the stored clock, because simulating so long a time takes many minutes. */

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** North erases an upload's last citation while it awaits west after a wipe, and is then wiped again. */
@@ -20,7 +19,6 @@ class DeferredDeletionTest extends FederationFixture {
     private static final byte[] CONTENT = createContent(20_000);
 
     @Test
-    @ExpectedToFail(value = "the server log does not record this deletion", withExceptions = AssertionError.class)
     void deferredDeletionOutlastsASecondWipe() throws Exception {
         String uri = uploadFile(alice, CONTENT);
 
@@ -46,7 +44,6 @@ class DeferredDeletionTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the server log does not record this deletion", withExceptions = AssertionError.class)
     void deferredDeletionOfAnEncryptedFileOutlastsASecondWipe() throws Exception {
         String uri = uploadFile(alice, CONTENT);
 
