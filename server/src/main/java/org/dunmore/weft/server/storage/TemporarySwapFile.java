@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -53,29 +54,29 @@ final class TemporarySwapFile implements SwapFile, AutoCloseable {
             logWriteFailure("less than " + (GroupCommitter.RESUME_BYTES >> 20) + " MiB would stay free");
             return false;
         }
-        ByteBuffer buffer = allocateBuffer(values);
+        byte[] bytes = new byte[Integer.BYTES * values.length];
+        wrapBytes(bytes).put(values);
         try {
             if (file == null) {
                 file = openUnlinkedFile();
             }
-            buffer.asIntBuffer().put(values);
             file.seek(getOffset(slot));
-            file.write(buffer.array());
+            file.write(bytes);
         } catch (IOException e) {
             logWriteFailure(e.toString());
             return false;
         }
-        checksums.put(slot, computeChecksum(buffer));
+        checksums.put(slot, computeChecksum(bytes));
         return true;
     }
 
     @Override
     public void readPage(int slot, int[] values) {
-        ByteBuffer buffer = allocateBuffer(values);
+        byte[] bytes = new byte[Integer.BYTES * values.length];
         try {
             requireNonNull(file).seek(getOffset(slot));
-            file.readFully(buffer.array());
-            if (computeChecksum(buffer) != checksums.get(slot)) {
+            file.readFully(bytes);
+            if (computeChecksum(bytes) != checksums.get(slot)) {
                 throw new IOException("page " + slot + " has a wrong checksum");
             }
         } catch (IOException e) {
@@ -83,7 +84,7 @@ final class TemporarySwapFile implements SwapFile, AutoCloseable {
             readFailureListener.accept(failure);
             throw failure;
         }
-        buffer.asIntBuffer().get(values);
+        wrapBytes(bytes).get(values);
     }
 
     @Override
@@ -117,13 +118,13 @@ final class TemporarySwapFile implements SwapFile, AutoCloseable {
         return (long) slot * SLOT_LENGTH * Integer.BYTES;
     }
 
-    private static ByteBuffer allocateBuffer(int[] values) {
-        return ByteBuffer.allocate(Integer.BYTES * values.length).order(ByteOrder.nativeOrder());
+    private static IntBuffer wrapBytes(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()).asIntBuffer();
     }
 
-    private static int computeChecksum(ByteBuffer buffer) {
+    private static int computeChecksum(byte[] bytes) {
         CRC32C checksum = new CRC32C();
-        checksum.update(buffer.array());
+        checksum.update(bytes);
         return (int) checksum.getValue();
     }
 }
