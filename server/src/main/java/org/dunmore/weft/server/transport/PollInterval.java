@@ -64,6 +64,10 @@ public final class PollInterval {
     private boolean isBatching;
     private long nanos;
     private long clientNanos;
+
+    /** The interval that the load alone causes. That of the batches is paid at each hop, and must not delay a response too. */
+    private long unbatchedNanos;
+
     private Runnable activityListener = () -> {};
     private int remainingPollCount;
 
@@ -95,7 +99,7 @@ public final class PollInterval {
 
     /** Returns the least time between two batches of responses to long polls. */
     public long getMinResponseIntervalMillis() {
-        return MIN_RESPONSE_MILLIS + TimeUnit.NANOSECONDS.toMillis(POLLS_PER_RESPONSE * nanos) + slackMillis;
+        return MIN_RESPONSE_MILLIS + TimeUnit.NANOSECONDS.toMillis(POLLS_PER_RESPONSE * unbatchedNanos) + slackMillis;
     }
 
     /** Returns how long the next batch of responses may wait if all its events are recent. */
@@ -127,6 +131,7 @@ public final class PollInterval {
                 catchingUp ? CATCH_UP_NANOS * utilization : SATURATED_NANOS * scaleExcess(utilization, MIN_UTILIZATION);
         double starvedNanos = STARVED_NANOS * scaleExcess(meanWaitShare, MIN_WAIT_SHARE);
         nanos = (long) (Math.max(loadNanos, isBatching ? BATCHING_NANOS : 0.0) + starvedNanos);
+        unbatchedNanos = (long) (loadNanos + starvedNanos);
         clientNanos = (long) (Math.min(loadNanos, (double) SATURATED_NANOS) + starvedNanos);
         double starvation = scaleExcess(meanWaitShare / STARVED_WAIT_SHARE, MIN_WAIT_SHARE / STARVED_WAIT_SHARE);
         remainingHealSampleCount = catchingUp ? HEAL_SAMPLE_COUNT : Math.max(0, remainingHealSampleCount - 1);

@@ -72,6 +72,15 @@ class PollIntervalTest implements IoHandlerContext {
     }
 
     @Test
+    void batchesOfLiveEventsDoNotDelayAResponseWithOldEvents() {
+        interval.setBatching(true);
+        interval.recordSample(0.15, 0, false);
+
+        assertThat(interval.getMinResponseIntervalMillis()).isEqualTo(10);
+        assertThat(interval.getMaxResponseIntervalMillis()).isEqualTo(100);
+    }
+
+    @Test
     void sendIntervalGrowsWithTheProcessesOnACore() {
         for (int index = 0; index < 40; index++) {
             interval.recordSample(0.125, 0.875, false);
