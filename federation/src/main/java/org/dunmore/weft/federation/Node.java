@@ -77,6 +77,7 @@ import org.dunmore.weft.federation.recovery.SalvageImporter;
 import org.dunmore.weft.federation.relay.Relays;
 import org.dunmore.weft.federation.report.ReportExchange;
 import org.dunmore.weft.federation.report.UserDirectory;
+import org.dunmore.weft.federation.roombatch.RoomBatches;
 import org.dunmore.weft.federation.runtime.DiskState;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -134,6 +135,7 @@ public final class Node implements Protocol, RoomGateway {
     private final LogHost logHost;
     private final ServerLog serverLog;
     private final Mailbox mailbox;
+    private final RoomBatches roomBatches;
     private final ReportExchange reports;
     private @Nullable MediaService media;
     private @Nullable Eraser eraser;
@@ -164,7 +166,7 @@ public final class Node implements Protocol, RoomGateway {
         replicator = new Replicator(
                 context,
                 peers,
-                TreeDissemination.createFactory(context, peers),
+                TreeDissemination.createFactory(context, peers, this::getRoomBatches),
                 ownEvents::startDelivery,
                 roomId -> getRecovery().isReady(roomId));
         recovery = new RoomRecovery(context, new RecoveryNetwork(scheduler, peers, replicator));
@@ -200,11 +202,13 @@ public final class Node implements Protocol, RoomGateway {
         mailbox = new Mailbox(context, peers, serverLog, recovery);
         historyMail = new HistoryMail(bundles, mailbox.getTopics());
         invites.startMail(mailbox.getTopics(), historyMail::offerHistory);
+        roomBatches = new RoomBatches(
+                context, peers, replicator, mailbox.getRoomLane(), receipts, serverLog, recovery::detectReturnedEvents);
         reports = new ReportExchange(context, peers);
         SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable, serverLog);
         RoomSweeper.startSweeping(context, peers::isStorageAvailable);
         peers.publishDescriptor();
-        new MemberAudit(context, peers, replicator).scheduleAudit();
+        new MemberAudit(context, peers, replicator, roomBatches).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);
     }
 
@@ -275,6 +279,15 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public Mailbox getMailbox() {
         return mailbox;
+    }
+
+    private RoomBatches getRoomBatches() {
+        return roomBatches;
+    }
+
+    @Override
+    public BatchProgress getBatchProgress(Room room, int position, String serverName) {
+        return roomBatches.getProgress(room, position, serverName);
     }
 
     @Override
@@ -652,12 +665,15 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public RoomStatus getRoomStatus(RoomId roomId) {
         RoomReplica replica = replicator.findReplica(roomId);
-        return replica == null
-                ? new RoomStatus(List.of(), Map.of(), 0)
-                : new RoomStatus(
-                        List.copyOf(replica.getRoom().getServers().getJoinedServers()),
-                        replica.getDissemination().getUnreachableMembers(),
-                        replica.getPendingEventCount());
+        if (replica == null) {
+            return new RoomStatus(List.of(), Map.of(), 0);
+        }
+        Map<String, Long> unlinkedSince = replica.getDissemination().getUnreachableMembers();
+        return new RoomStatus(
+                List.copyOf(replica.getRoom().getServers().getJoinedServers()),
+                roomBatches.selectUnreachableMembers(replica.getRoom(), unlinkedSince),
+                replica.getPendingEventCount(),
+                !unlinkedSince.isEmpty());
     }
 
     @Override
@@ -683,6 +699,7 @@ public final class Node implements Protocol, RoomGateway {
         public void onHello(Connection connection) {
             relays.handleHello(connection);
             mailbox.handleHello(connection);
+            roomBatches.handlePeerChanged(connection.getPeer());
             if (archives != null) {
                 archives.handleHello(connection);
             }
@@ -692,6 +709,7 @@ public final class Node implements Protocol, RoomGateway {
         @Override
         public void onDisconnected(Connection connection) {
             mailbox.handleDisconnected(connection);
+            roomBatches.handlePeerChanged(connection.getPeer());
             relays.handleDisconnected(connection);
             reports.handleDisconnected(connection);
             replicator.handleDisconnected(connection);
@@ -709,6 +727,7 @@ public final class Node implements Protocol, RoomGateway {
             replicator.handlePeerChanged(peer);
             invites.handlePeerChanged(peer);
             mailbox.handlePeerChanged(peer);
+            roomBatches.handlePeerChanged(peer);
             outbox.handlePeerChanged(peer);
         }
 

@@ -165,8 +165,17 @@ public interface RoomGateway {
      *
      * @param unreachableSince the wall-clock time since which each member server has been out of contact
      * @param pendingEventCount the events that peers have announced in a running catch-up and not yet delivered
+     * @param hasUnlinkedMember whether a member is out of contact, or in contact only through homes, which show no absence
      */
-    record RoomStatus(List<String> memberServers, Map<String, Long> unreachableSince, int pendingEventCount) {}
+    record RoomStatus(
+            List<String> memberServers,
+            Map<String, Long> unreachableSince,
+            int pendingEventCount,
+            boolean hasUnlinkedMember) {
+        public RoomStatus(List<String> memberServers, Map<String, Long> unreachableSince, int pendingEventCount) {
+            this(memberServers, unreachableSince, pendingEventCount, !unreachableSince.isEmpty());
+        }
+    }
 
     /**
      * An invite to a room whose history this server does not follow.

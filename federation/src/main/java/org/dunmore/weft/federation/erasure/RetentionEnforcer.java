@@ -378,7 +378,7 @@ final class RetentionEnforcer {
             RoomGateway.RoomStatus status = gateway.getRoomStatus(room.getId());
             // Members that have all been in contact for a lifetime have had that long to read, and to cancel the
             // policy.
-            boolean isInContact = status.unreachableSince().isEmpty();
+            boolean isInContact = !status.hasUnlinkedMember();
             if (!isInContact) {
                 timers.stopTimer(createKey(CONTACT_TIMER_ROW));
             }

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.live;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.dunmore.weft.federation.live.DialRenewer.Kind;
 import org.dunmore.weft.federation.live.DialRenewer.Request;
 import org.dunmore.weft.federation.peer.DialPriority;
@@ -10,10 +11,13 @@ import org.dunmore.weft.federation.peer.Peer;
 /** The dials that one update of a room's tree requests. They stand until the next update. */
 final class DialRequests {
     private final DialRenewer renewer;
+    private final Predicate<Peer> needsNoDial;
     private final List<Request> pendingRequests = new ArrayList<>();
     private List<Request> committedRequests = List.of();
 
-    DialRequests(DialRenewer renewer) {
+    /** Requests for a peer that {@code needsNoDial} accepts are dropped. */
+    DialRequests(DialRenewer renewer, Predicate<Peer> needsNoDial) {
+        this.needsNoDial = needsNoDial;
         this.renewer = renewer;
     }
 
@@ -37,6 +41,7 @@ final class DialRequests {
 
     /** Replaces the standing requests with those made since the last call. */
     void commitRequests() {
+        pendingRequests.removeIf(request -> needsNoDial.test(request.peer()));
         renewer.replaceRequests(committedRequests, pendingRequests);
         committedRequests = List.copyOf(pendingRequests);
         pendingRequests.clear();

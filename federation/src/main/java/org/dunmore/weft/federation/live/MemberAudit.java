@@ -38,6 +38,7 @@ public final class MemberAudit {
     private final NodeContext context;
     private final PeerManager peers;
     private final Replicator replicator;
+    private final BatchRoutes batchRoutes;
     private final PeerChangeDetector changeDetector;
     private final long startMillis;
     /** When each peer's last audit connected, or else when it was first seen connected. */
@@ -47,7 +48,8 @@ public final class MemberAudit {
 
     private long lastIdleAuditMillis;
 
-    public MemberAudit(NodeContext context, PeerManager peers, Replicator replicator) {
+    public MemberAudit(NodeContext context, PeerManager peers, Replicator replicator, BatchRoutes batchRoutes) {
+        this.batchRoutes = batchRoutes;
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
@@ -96,7 +98,9 @@ public final class MemberAudit {
         for (RoomReplica replica : replicator.getReplicas()) {
             List<Peer> members = replica.getMembers();
             if (replica.isJoined() && (!smallRoomsOnly || members.size() < Dissemination.LARGE_ROOM_SIZE)) {
-                members.forEach(member -> roomSizes.merge(member, members.size(), Math::min));
+                members.stream()
+                        .filter(member -> !batchRoutes.replacesDial(replica, member))
+                        .forEach(member -> roomSizes.merge(member, members.size(), Math::min));
             }
         }
         // Seeds and parents are connected during the first rotation, so all servers would else audit those few next.

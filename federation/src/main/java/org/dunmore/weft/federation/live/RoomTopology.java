@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.live;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
@@ -20,6 +21,7 @@ final class RoomTopology {
     private final SiteMap sites;
     private final Peer self;
     private final RelayPenalties penalties;
+    private final Predicate<Peer> needsNoDial;
     private final Map<Peer, Integer> ranksInSite = new HashMap<>();
     private List<Peer> members = List.of();
     private int directoryVersion = -1;
@@ -31,7 +33,14 @@ final class RoomTopology {
     private List<List<Peer>> remoteSites = List.of();
     private int siteRank;
 
-    RoomTopology(RoomReplica replica, Directory directory, SiteMap sites, Peer self, RelayPenalties penalties) {
+    RoomTopology(
+            RoomReplica replica,
+            Directory directory,
+            SiteMap sites,
+            Peer self,
+            RelayPenalties penalties,
+            Predicate<Peer> needsNoDial) {
+        this.needsNoDial = needsNoDial;
         this.sites = sites;
         this.replica = replica;
         this.directory = directory;
@@ -64,9 +73,11 @@ final class RoomTopology {
         }
         stale = dependsOnTime;
         int index = ranking.findIdealParentIndex(peer -> !presence.isCutOff(peer, now));
-        if (index != idealParentIndex) {
+        if (index != idealParentIndex || !isLargeRoom()) {
             idealParentIndex = index;
-            candidates = ranking.listParentCandidates(index);
+            candidates = ranking.listParentCandidates(index).stream()
+                    .filter(needsNoDial.negate())
+                    .toList();
         }
         siteRank = (int) candidates.stream()
                 .filter(peer -> !peer.isShared()

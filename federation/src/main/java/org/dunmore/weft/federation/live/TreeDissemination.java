@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.federation.peer.Peer;
@@ -33,6 +34,7 @@ public final class TreeDissemination implements Dissemination {
     private final RoomReplica replica;
     private final PeerManager peers;
     private final DialRequests dials;
+    private final Supplier<BatchRoutes> batchRoutes;
     private final Scheduler scheduler;
     private final boolean metered;
     private final ParentSelector selector;
@@ -51,20 +53,28 @@ public final class TreeDissemination implements Dissemination {
     private final List<Peer> provenChildren = new ArrayList<>();
 
     /** Returns the factory for all trees of one server. */
-    public static Function<RoomReplica, Dissemination> createFactory(NodeContext context, PeerManager peers) {
+    public static Function<RoomReplica, Dissemination> createFactory(
+            NodeContext context, PeerManager peers, Supplier<BatchRoutes> batchRoutes) {
         DialRenewer renewer = new DialRenewer(context.scheduler(), peers.getPlanner());
-        return replica -> new TreeDissemination(context, peers, new DialRequests(renewer), replica);
+        return replica -> new TreeDissemination(context, peers, renewer, batchRoutes, replica);
     }
 
-    private TreeDissemination(NodeContext context, PeerManager peers, DialRequests dials, RoomReplica replica) {
-        this.dials = dials;
+    private TreeDissemination(
+            NodeContext context,
+            PeerManager peers,
+            DialRenewer renewer,
+            Supplier<BatchRoutes> batchRoutes,
+            RoomReplica replica) {
+        this.batchRoutes = batchRoutes;
+        dials = new DialRequests(renewer, this::needsNoDial);
         this.replica = replica;
         this.peers = peers;
         scheduler = context.scheduler();
         metered = context.settings().metered();
         Peer self = peers.getDirectory().getPeer(context.getServerName());
         penalties = new RelayPenalties(replica, peers);
-        topology = new RoomTopology(replica, peers.getDirectory(), peers.getSites(), self, penalties);
+        topology =
+                new RoomTopology(replica, peers.getDirectory(), peers.getSites(), self, penalties, this::needsNoDial);
         selector = new ParentSelector(self.getName(), peers, dials, replica, topology, penalties);
         presence = new PresenceMap(context.scheduler(), replica, self);
         indirectPresence = new IndirectPresence(context.scheduler(), replica, presence);
@@ -199,6 +209,15 @@ public final class TreeDissemination implements Dissemination {
     @Override
     public boolean isAbsent(Peer peer) {
         return presence.getAbsences().containsKey(peer);
+    }
+
+    @Override
+    public boolean confirmsTips(Peer peer) {
+        return batchRoutes.get().mayUseBatches(replica, peer);
+    }
+
+    private boolean needsNoDial(Peer peer) {
+        return batchRoutes.get().replacesDial(replica, peer);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.mailbox;
 
+import java.util.function.UnaryOperator;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -40,8 +41,16 @@ record Batch(
     }
 
     byte[] sealPayload(MailboxContext context, ServerKey recipientKey, byte[] payload) {
+        return sealPayload(context, recipientKey, payload, Envelope.NONE);
+    }
+
+    /** Only a room batch has an {@code envelope}. */
+    byte[] sealPayload(MailboxContext context, ServerKey recipientKey, byte[] payload, Envelope envelope) {
         ByteWriter fields = writeHeader();
         byte[] header = fields.toByteArray();
+        if (queueId.isForRooms()) {
+            envelope.write(fields);
+        }
         byte[] seed = Sha256.hash(new ByteWriter()
                 .writeBytes(context.node().identity().signingKey().extractSeed())
                 .writeAscii("weft mailbox v1 ephemeral key\0")
@@ -61,13 +70,37 @@ record Batch(
     /** Returns null unless the batch is encrypted to {@code ownKey}. */
     static byte @Nullable [] openPayload(SigningKey ownKey, byte[] signedBytes) {
         ByteReader reader = Signatures.openFields(signedBytes);
-        byte[] header = readHeader(reader).writeHeader().toByteArray();
+        Batch batch = readHeader(reader);
+        byte[] header = batch.writeHeader().toByteArray();
         try {
+            if (batch.queueId.isForRooms()) {
+                var _ = Envelope.read(reader);
+            }
             return Hpke.createReceiver(ownKey, reader.readBytes(Hpke.ENCAPSULATION_BYTES), header)
                     .open(new byte[0], reader.readBytes(reader.getRemaining()));
         } catch (InvalidCipherTextException | IllegalStateException | MalformedDataException _) {
             return null;
         }
+    }
+
+    static Envelope parseEnvelope(byte[] signedBytes) {
+        ByteReader reader = Signatures.openFields(signedBytes);
+        return readHeader(reader).queueId.isForRooms() ? Envelope.read(reader) : Envelope.NONE;
+    }
+
+    /** Returns the batch with each body replaced by its result from {@code mapper}. */
+    static byte[] mapBodies(byte[] signedBytes, UnaryOperator<byte[]> mapper) {
+        ByteReader reader = new ByteReader(signedBytes);
+        Batch batch = readHeader(reader);
+        Envelope envelope = batch.queueId.isForRooms() ? Envelope.read(reader) : Envelope.NONE;
+        return envelope.bodies().isEmpty()
+                ? signedBytes
+                : new Envelope(
+                                envelope.isUrgent(),
+                                envelope.bodies().stream().map(mapper).toList())
+                        .write(batch.writeHeader())
+                        .writeBytes(reader.readBytes(reader.getRemaining()))
+                        .toByteArray();
     }
 
     private static Batch readHeader(ByteReader reader) {

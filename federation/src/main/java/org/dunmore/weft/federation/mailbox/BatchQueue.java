@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.mailbox;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** The unacknowledged batches from one origin to one destination. */
 abstract class BatchQueue {
     static final long POLL_MILLIS = 1000;
+
+    private static final int URGENT_DISCOUNT = 256;
 
     final MailboxContext context;
     final QueueId queueId;
@@ -52,6 +55,37 @@ abstract class BatchQueue {
     /** Runs before batches leave, and returns whether they may. */
     abstract boolean prepareQueue();
 
+    /** Returns whether {@link #extendQueue} has content. */
+    boolean hasUnqueuedContent() {
+        return false;
+    }
+
+    /** Adds a batch if there is content. A link calls it when it could send one, so that the content is as late as possible. */
+    void extendQueue() {}
+
+    /** Records that a server other than the destination claims to hold the batches up to {@code position}. */
+    void recordHeldPosition(long position) {}
+
+    /** Returns the order among the queues that wait for one window. The least is first. */
+    long getRank() {
+        return 0;
+    }
+
+    /** Ranks a queue of rooms by its bytes, so that short ones are first. The discount bounds what a false flag gains. */
+    static long computeRank(long byteCount, boolean isUrgent) {
+        return 1 + (isUrgent ? byteCount / URGENT_DISCOUNT : byteCount);
+    }
+
+    /** Returns the connections on which the queue may send now. {@code firstPosition} is 0 if it has no batch yet. */
+    Collection<Connection> selectHops(long firstPosition) {
+        return hopSelector.selectHops(firstPosition);
+    }
+
+    /** Returns whether the peer of {@code connection} knows this kind of queue. */
+    final boolean acceptsHop(Connection connection) {
+        return !queueId.isForRooms() || connection.hasFeature(MailboxMessage.HomeRequest.FEATURE);
+    }
+
     boolean mayUseHomes() {
         return true;
     }
@@ -63,7 +97,7 @@ abstract class BatchQueue {
 
     /** Returns whether a new connection to {@code peer} should wake the queue. */
     final boolean mayUsePeer(Peer peer) {
-        return peer.getName().equals(queueId.destination()) || getPollMillis() == POLL_MILLIS;
+        return isOwn() || peer.getName().equals(queueId.destination()) || getPollMillis() == POLL_MILLIS;
     }
 
     final boolean isOwn() {
@@ -152,13 +186,13 @@ abstract class BatchQueue {
             return;
         }
         long firstPosition = findNextPosition(0);
-        pending = firstPosition != 0;
+        pending = firstPosition != 0 || hasUnqueuedContent();
         if (!pending) {
             return;
         }
         alarm.wakeAfter(getPollMillis());
-        hopSelector
-                .selectHops(firstPosition)
+        selectHops(firstPosition).stream()
+                .filter(this::acceptsHop)
                 .forEach(connection -> openLink(connection).sendBatches());
     }
 }

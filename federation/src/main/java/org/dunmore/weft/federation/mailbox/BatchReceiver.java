@@ -14,13 +14,16 @@ final class BatchReceiver {
     private final ForwardedQueues forwardedQueues;
     private final BatchInbox inbox;
     private final RecordPublisher publisher;
+    private final RoomLane roomLane;
 
     BatchReceiver(
             MailboxContext context,
             BatchInbox inbox,
             RecordPublisher publisher,
             OutboundQueues outboundQueues,
-            ForwardedQueues forwardedQueues) {
+            ForwardedQueues forwardedQueues,
+            RoomLane roomLane) {
+        this.roomLane = roomLane;
         this.context = context;
         this.outboundQueues = outboundQueues;
         this.forwardedQueues = forwardedQueues;
@@ -58,7 +61,10 @@ final class BatchReceiver {
         BatchReceipt syncedReceipt = BatchReceipt.findReceipt(context.getStore(), series);
         context.getScheduler().runAfterSync(() -> {
             boolean isDestination = isLocal(batch.queueId().destination());
-            boolean isApplied = outcome.result == BatchResult.STORED && isDestination;
+            // The receipt of a room batch follows its import.
+            boolean isApplied = outcome.result == BatchResult.STORED
+                    && isDestination
+                    && !batch.queueId().isForRooms();
             if (isApplied) {
                 connection.sendMessage(
                         BatchReceipt.signReceipt(context.signatures(), batch).toMessage());
@@ -72,6 +78,8 @@ final class BatchReceiver {
     /** {@code source} is null for a bundle. */
     BatchOutcome storeBatch(byte[] signedBytes, @Nullable Connection source) {
         Batch batch = Batch.parseHeader(signedBytes);
+        // A malformed envelope must be found before the first write.
+        var _ = Batch.parseEnvelope(signedBytes);
         QueueId queueId = batch.queueId();
         if (!acceptsBatches(batch.getSeries())) {
             return BatchOutcome.DEFERRED;
@@ -82,6 +90,9 @@ final class BatchReceiver {
         }
         if (!isLocal(queueId.destination())) {
             return forwardedQueues.addBatch(batch, signedBytes, source);
+        }
+        if (queueId.isForRooms()) {
+            return source == null ? BatchOutcome.UNUSABLE : roomLane.acceptBatch(batch, signedBytes, source);
         }
         if (!BatchReceipt.isAcknowledged(context.getStore(), queueId, batch.acknowledgedPosition())) {
             // A connected origin repeats the lost payloads first. Any other may take days, so its batch does not wait.
@@ -102,6 +113,11 @@ final class BatchReceiver {
                 || !context.signatures().isSignedBy(queueId.destination(), Signatures.Domain.RECEIPT, signedBytes)) {
             return false;
         }
+        if (isLocal(queueId.destination()) && queueId.isForRooms()) {
+            // The tips that follow each start repair what this disk has lost.
+            receipt.storeIfHighest(context.getStore());
+            return false;
+        }
         if (isLocal(queueId.destination())) {
             if (!BatchReceipt.isAcknowledged(context.getStore(), queueId, receipt.position())) {
                 publisher.reportLostBatches();
@@ -114,12 +130,19 @@ final class BatchReceiver {
         if (!isLocal(queueId.origin())) {
             return forwardedQueues.applyReceipt(receipt, source);
         }
+        if (queueId.isForRooms()) {
+            return roomLane.applyReceipt(receipt, source);
+        }
         OutboundQueue queue = outboundQueues.findQueue(queueId.destination());
         return queue != null && queue.applyReceipt(receipt);
     }
 
     void handleStatus(Connection connection, MailboxMessage.QueueStatus status) {
         QueueId queueId = status.queueId();
+        if (queueId.isForRooms() && isLocal(queueId.origin())) {
+            roomLane.handleStatus(connection, status);
+            return;
+        }
         OutboundQueue ownQueue = isLocal(queueId.origin()) ? outboundQueues.findQueue(queueId.destination()) : null;
         if (ownQueue != null
                 && status.result() == BatchResult.REPEAT
@@ -143,7 +166,7 @@ final class BatchReceiver {
             long minReceiptPosition) {
         QueueId queueId = series.queueId();
         if (receipt != null && receipt.position() >= minReceiptPosition) {
-            connection.sendMessage(receipt.toMessage());
+            BatchChannel.sendControl(connection, queueId, receipt.toMessage());
         }
         BatchQueue queue = forwardedQueues.findQueue(series);
         if (queue != null) {
@@ -151,8 +174,11 @@ final class BatchReceiver {
             var _ = queue.openLink(connection);
         }
         long heldPosition = isLocal(queueId.destination()) ? 0 : forwardedQueues.getHeldPosition(series);
-        connection.sendMessage(new Message.Mailbox(
-                new MailboxMessage.QueueStatus(queueId, series.startPosition(), result, heldPosition)));
+        BatchChannel.sendControl(
+                connection,
+                queueId,
+                new Message.Mailbox(
+                        new MailboxMessage.QueueStatus(queueId, series.startPosition(), result, heldPosition)));
     }
 
     private boolean acceptsBatches(Series series) {
@@ -160,7 +186,7 @@ final class BatchReceiver {
         return context.isStorageAvailable()
                 && context.peers().findPeer(queueId.origin()) != null
                 && (isLocal(queueId.destination())
-                        ? context.serverLog().areRowsReady()
+                        ? queueId.isForRooms() || context.serverLog().areRowsReady()
                         : forwardedQueues.hasSpace(series));
     }
 

@@ -3,9 +3,12 @@ package org.dunmore.weft.federation.mailbox;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -36,7 +39,9 @@ final class ForwardedQueues {
 
     void loadQueues() {
         store.scanPrefix(Table.MAILBOX_FORWARDED.createKey(), (_, batch) -> {
-            quota.addUsage(openQueue(Batch.parseHeader(batch)).queueId, 0, MailboxContext.countBytes(batch));
+            ForwardedQueue queue = openQueue(Batch.parseHeader(batch));
+            queue.addBatch(batch);
+            quota.addUsage(queue.queueId, 0, MailboxContext.countBytes(batch));
             return true;
         });
         queues.keySet().forEach(expiry::addIfAbsent);
@@ -78,7 +83,11 @@ final class ForwardedQueues {
         if (batch.previousPosition() > heldPosition && batch.getSeries().containsPosition(batch.previousPosition())) {
             return BatchOutcome.UNUSABLE;
         }
+        if (batch.queueId().isForRooms() && batch.previousPosition() == 0) {
+            deleteEarlierSeries(batch.getSeries());
+        }
         ForwardedQueue queue = openQueue(batch);
+        queue.addBatch(signedBytes);
         if (source != null) {
             queue.setSource(source.getPeer());
         }
@@ -108,7 +117,7 @@ final class ForwardedQueues {
         if (!keys.isEmpty()) {
             queue.getConnections().stream()
                     .filter(connection -> !connection.equals(source))
-                    .forEach(connection -> connection.sendMessage(receipt.toMessage()));
+                    .forEach(connection -> BatchChannel.sendControl(connection, queue.queueId, receipt.toMessage()));
             queue.lastProgressMillis = context.getScheduler().getNow();
             context.getHomes().recordReceipt(receipt.queueId().destination(), source);
             deleteBatches(queue, keys);
@@ -124,7 +133,22 @@ final class ForwardedQueues {
     void wakeQueues(String destination) {
         queues.values().stream()
                 .filter(queue -> queue.queueId.destination().equals(destination))
+                .sorted(Comparator.comparingLong(BatchQueue::getRank))
                 .forEach(BatchQueue::wakeQueue);
+    }
+
+    /** A room batch without a predecessor shows that all earlier ones are delivered or void, as after an erasure. */
+    private void deleteEarlierSeries(Series series) {
+        byte[] prefix =
+                series.queueId().write(Table.MAILBOX_FORWARDED.startKey()).toByteArray();
+        byte[] endKey = new ByteWriter()
+                .writeBytes(prefix)
+                .writeLong(series.startPosition())
+                .toByteArray();
+        store.listKeys(prefix, endKey, Integer.MAX_VALUE).stream()
+                .map(key -> Series.fromPosition(series.queueId(), ByteReader.getLong(key, prefix.length)))
+                .distinct()
+                .forEach(this::deleteSeries);
     }
 
     private void deleteSeries(Series series) {
@@ -144,7 +168,9 @@ final class ForwardedQueues {
 
     private void deleteBatches(ForwardedQueue queue, List<byte[]> keys) {
         for (byte[] key : keys) {
-            quota.addUsage(queue.queueId, 0, -MailboxContext.countBytes(requireNonNull(store.get(key))));
+            byte[] batch = requireNonNull(store.get(key));
+            quota.addUsage(queue.queueId, 0, -MailboxContext.countBytes(batch));
+            queue.removeBatch(batch);
             store.delete(key);
         }
         queue.skipKeys(keys);
@@ -157,6 +183,8 @@ final class ForwardedQueues {
         final Series series;
         final long generationSum;
         long lastProgressMillis = Scheduler.DISTANT_PAST;
+        private long byteCount;
+        private int urgentCount;
 
         ForwardedQueue(Series series, long generationSum) {
             super(
@@ -167,6 +195,21 @@ final class ForwardedQueues {
                     series.getEndPosition());
             this.series = series;
             this.generationSum = generationSum;
+        }
+
+        void addBatch(byte[] batch) {
+            urgentCount += Batch.parseEnvelope(batch).isUrgent() ? 1 : 0;
+            byteCount += batch.length;
+        }
+
+        void removeBatch(byte[] batch) {
+            urgentCount -= Batch.parseEnvelope(batch).isUrgent() ? 1 : 0;
+            byteCount -= batch.length;
+        }
+
+        @Override
+        long getRank() {
+            return queueId.isForRooms() ? computeRank(byteCount, urgentCount > 0) : 0;
         }
 
         @Override

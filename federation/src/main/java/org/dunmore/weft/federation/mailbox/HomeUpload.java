@@ -26,9 +26,15 @@ final class HomeUpload {
         this.homes = homes;
     }
 
+    /** Call it when the queue is empty, so that later batches have a whole turn. */
+    void endTurn() {
+        turnStartMillis = Scheduler.NEVER;
+    }
+
     /** Returns the connections on which the queue may send now. */
     List<Connection> selectHomes(long now) {
-        List<Connection> connections = homes.connectOwnHomes();
+        List<Connection> connections =
+                homes.connectOwnHomes().stream().filter(queue::acceptsHop).toList();
         if (connections.size() < 2) {
             activeHome =
                     connections.isEmpty() ? activeHome : connections.getFirst().getPeer();
@@ -46,7 +52,9 @@ final class HomeUpload {
                 - Math.max(
                         turnStartMillis,
                         queue.context.peers().openChannel(active).getLastStatusMillis());
-        if (silenceMillis < HopSelector.getStallMillis(active) && now - turnStartMillis < MAX_TURN_MILLIS) {
+        if (!queue.openLink(active).isCompleteSinceEarlierContact()
+                && silenceMillis < HopSelector.getStallMillis(active)
+                && now - turnStartMillis < MAX_TURN_MILLIS) {
             return List.of(active);
         }
         activeHome = other.getPeer();

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -60,6 +61,8 @@ final class Homes {
     /** The homes alternate as the first one, so that one which delivers slowly cannot use up every short contact. */
     private int contactCount;
 
+    private boolean expectsRoomBatches;
+
     Homes(MailboxContext context) {
         this.context = context;
         scheduler = context.getScheduler();
@@ -77,6 +80,42 @@ final class Homes {
     /** Reviews the own homes. Call it after the start and an own record. */
     void wakeHomes() {
         renewalAlarm.wakeNow();
+    }
+
+    /** Keeps this camp connected to its homes from now on, also without device keys. */
+    void expectRoomBatches() {
+        if (!expectsRoomBatches) {
+            expectsRoomBatches = true;
+            wakeHomes();
+        }
+    }
+
+    /** Returns the candidates that all servers derive for {@code peer}, or none unless it is a camp beside a large site. */
+    List<Peer> listSharedCandidates(Peer peer) {
+        return ranking.listSharedCandidates(peer);
+    }
+
+    /** Returns whether each end that is a camp has homes for room batches at a large site, where the other end finds them. */
+    boolean hasSharedHomes(Peer peer) {
+        return Stream.of(getSelf(), peer).filter(this::isCamp).allMatch(camp -> {
+            List<Peer> candidates = listSharedCandidates(camp);
+            return !candidates.isEmpty()
+                    && candidates.stream().limit(HOME_COUNT).noneMatch(home -> peers.lacksHomesFeature(home.getName()));
+        });
+    }
+
+    /** Returns whether the events of small rooms go to {@code peer} through homes, even while it is reachable. */
+    boolean replacesDial(Peer peer) {
+        return peers.hasHomesFeature(peer.getName()) && hasSharedHomes(peer);
+    }
+
+    /** Returns the candidates with which this server can leave a batch for {@code destination}. */
+    List<Peer> listUploadCandidates(Peer destination) {
+        return isOwnSiteCamp() ? ranking.listOwnCandidates() : ranking.listSharedCandidates(destination);
+    }
+
+    Peer getSelf() {
+        return ranking.getSelf();
     }
 
     boolean isCamp(Peer peer) {
@@ -126,6 +165,7 @@ final class Homes {
     boolean handleRequest(Connection connection, HomeRequest request) {
         keepOpenAlarm.wakeAfter(KEEP_OPEN_INTERVAL_MILLIS);
         connection.markUsed();
+        peers.openChannel(connection).markForCamp();
         boolean isNew = findRequest(connection) == null;
         if (connection.isOpen()) {
             receivedRequests.computeIfAbsent(connection, _ -> new Request(scheduler.getNow())).isFirstHome =
@@ -162,15 +202,15 @@ final class Homes {
         }
     }
 
-    /** Only a server with device keys expects batches. A home of an earlier release dials the camp instead. */
+    /** Only a server with device keys or a small shared room expects batches. A home of an earlier release dials the camp instead. */
     private void renewRequests() {
-        if (!context.records().hasOrigin(context.getServerName())) {
+        if (!expectsRoomBatches && !context.records().hasOrigin(context.getServerName())) {
             return;
         }
         renewalAlarm.wakeAfter(RENEW_INTERVAL_MILLIS);
         boolean isUrgent = sentRequests.isEmpty() && !context.node().settings().metered();
         List<Peer> homes = selectHomes(ranking.listOwnCandidates(), isUrgent).stream()
-                .filter(home -> !peers.lacksHomeRequests(home.getName()))
+                .filter(home -> !peers.lacksHomesFeature(home.getName()))
                 .toList();
         List<Connection> connections = new ArrayList<>(sentRequests.keySet());
         connections.addAll(connectHomes(homes.stream()));
@@ -207,12 +247,19 @@ final class Homes {
             if (availability == Availability.REACHABLE || candidate.equals(ranking.getSelf())) {
                 homes.add(candidate);
             } else if (availability == Availability.UNREACHABLE) {
-                context.peerManager()
-                        .getPlanner()
-                        .requestProbe(
-                                candidate, index < HOME_COUNT && isUrgent ? DialPriority.REQUIRED : DialPriority.LAZY);
+                requestRecovery(candidate, index < HOME_COUNT && isUrgent);
             }
         }
         return homes;
+    }
+
+    /** A probe would cost a short contact with a large site a round trip. */
+    private void requestRecovery(Peer candidate, boolean isUrgent) {
+        ConnectionPlanner planner = context.peerManager().getPlanner();
+        if (isUrgent && listSharedCandidates(getSelf()).contains(candidate)) {
+            planner.requestConnection(candidate, DialPriority.REQUIRED);
+        } else {
+            planner.requestProbe(candidate, isUrgent ? DialPriority.REQUIRED : DialPriority.LAZY);
+        }
     }
 }

@@ -96,11 +96,14 @@ final class HopSelector {
         boolean sendsDirectly = isOwn
                 || !destination.isShared()
                 || (direct != null && isRequested(direct, now))
-                || getOverdueMillis(destination, now) >= 0;
+                || (queueId.isForRooms() && !homes.isCamp(destination))
+                || (mayDial(destination, direct) && getOverdueMillis(destination, now) >= 0);
         if (sendsDirectly) {
             peers.requestContact(
                     destination.getName(),
-                    isOwn || !destination.isShared() ? DialPriority.REQUIRED : DialPriority.LAZY);
+                    isOwn || !destination.isShared() || (queueId.isForRooms() && !homes.isCamp(destination))
+                            ? DialPriority.REQUIRED
+                            : DialPriority.LAZY);
         }
         if (direct != null && sendsDirectly) {
             // The connection of a camp that has gone offline can stay open until its first batch times out.
@@ -111,13 +114,24 @@ final class HopSelector {
         }
         boolean isStalled = destination.isUnreachable() || now - lastProgressMillis >= STALL_MILLIS;
         Set<Connection> hops = new LinkedHashSet<>();
-        if ((isStalled || !isOwn) && queue.mayUseHomes()) {
+        // Keys must not lag behind the events that go through the homes.
+        if ((isStalled || !isOwn || homes.replacesDial(destination)) && queue.mayUseHomes()) {
             hops.addAll(selectHomes(isOwn, destination, now));
         }
-        if (sendsDirectly && (isStalled || remoteSource != null)) {
+        if (sendsDirectly && !queueId.isForRooms() && (isStalled || remoteSource != null)) {
             hops.addAll(selectIntermediates(now));
         }
         return hops;
+    }
+
+    /** Every server of a hub holds room batches for each camp, so only that camp's candidates send them without a request. */
+    private boolean mayDial(Peer destination, @Nullable Connection direct) {
+        if (!queueId.isForRooms()) {
+            return true;
+        }
+        List<Peer> candidates = homes.listSharedCandidates(destination);
+        return (direct == null || homes.findRequest(direct) == null)
+                && (candidates.isEmpty() || candidates.contains(homes.getSelf()));
     }
 
     /** The first home of a camp sends at once. The second learns of its progress from the receipts, and sends if that stalls or lasts long. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.federation.wire.MailboxMessage;
+import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
 import org.jspecify.annotations.Nullable;
 
 /** Replicates device records and delivers to-device messages between servers (docs/spec/mailbox.md). Without keys it sends nothing. */
@@ -44,6 +46,8 @@ public final class Mailbox implements MailboxGateway {
     private final ForwardedQueues forwardedQueues;
     private final BatchInbox inbox;
     private final BatchReceiver receiver;
+    private final RoomLane roomLane;
+    private final BodyCache bodies = new BodyCache();
     private @Nullable MailboxHandler handler;
 
     public Mailbox(NodeContext node, PeerManager peers, ServerLogGate serverLog, RecoveryGate recovery) {
@@ -70,7 +74,12 @@ public final class Mailbox implements MailboxGateway {
         forwardedQueues = new ForwardedQueues(context);
         inbox = new BatchInbox(context);
         publisher = new RecordPublisher(context, recovery, outboundQueues);
-        receiver = new BatchReceiver(context, inbox, publisher, outboundQueues, forwardedQueues);
+        roomLane = new RoomLane(context);
+        receiver = new BatchReceiver(context, inbox, publisher, outboundQueues, forwardedQueues, roomLane);
+    }
+
+    public RoomLane getRoomLane() {
+        return roomLane;
     }
 
     @Override
@@ -79,6 +88,7 @@ public final class Mailbox implements MailboxGateway {
         context.records().addListener(this::handleRecord);
         outboundQueues.loadQueues();
         forwardedQueues.loadQueues();
+        roomLane.startLane();
         streamQueues().forEach(BatchQueue::wakeQueue);
         publisher.startPublishing();
         topics.startTopics();
@@ -94,9 +104,11 @@ public final class Mailbox implements MailboxGateway {
     public MailboxStatus getStatus() {
         return new MailboxStatus(
                 homes.listOwnHomeNames(),
-                outboundQueues.getQueues().stream()
+                streamOwnQueues()
                         .filter(BatchQueue::isPending)
                         .map(queue -> queue.queueId.destination())
+                        .distinct()
+                        .sorted()
                         .toList(),
                 forwardedQueues.getQuota().getUsagesByDestination());
     }
@@ -214,6 +226,7 @@ public final class Mailbox implements MailboxGateway {
         homeRecords.handleHello();
         streamQueues()
                 .filter(queue -> queue.isPending() && queue.mayUsePeer(connection.getPeer()))
+                .sorted(Comparator.comparingLong(BatchQueue::getRank))
                 .forEach(BatchQueue::wakeQueue);
     }
 
@@ -232,8 +245,9 @@ public final class Mailbox implements MailboxGateway {
         context.peers().handleDisconnected(connection);
     }
 
-    /** Returns the cost of {@code message}. The peer's budget does not pay for one that was requested or brought progress. */
-    public long handleMessage(Connection connection, MailboxMessage message) {
+    /** Returns the cost of {@code receivedMessage}. The peer's budget does not pay for one that was requested or brought progress. */
+    public long handleMessage(Connection connection, MailboxMessage receivedMessage) {
+        MailboxMessage message = expandBodies(connection, receivedMessage);
         long cost = BASE_COST
                 + listSignedData(message).stream()
                         .mapToLong(bytes -> SIGNATURE_COST + (long) bytes.length / BYTES_PER_COST_UNIT)
@@ -242,6 +256,18 @@ public final class Mailbox implements MailboxGateway {
             connection.grantAllowance(cost);
         }
         return cost;
+    }
+
+    /** Only an origin omits bodies, and only for a home. */
+    private MailboxMessage expandBodies(Connection connection, MailboxMessage message) {
+        if (message instanceof MailboxMessage.SignedBatch batch) {
+            QueueId queueId = Batch.parseHeader(batch.bytes()).queueId();
+            if (queueId.origin().equals(connection.getPeer().getName())
+                    && !queueId.destination().equals(context.getServerName())) {
+                return new MailboxMessage.SignedBatch(bodies.expandBatch(batch.bytes()));
+            }
+        }
+        return message;
     }
 
     private boolean routeMessage(Connection connection, MailboxMessage message) {
@@ -343,6 +369,10 @@ public final class Mailbox implements MailboxGateway {
     }
 
     private Stream<BatchQueue> streamQueues() {
-        return Stream.concat(outboundQueues.getQueues().stream(), forwardedQueues.getQueues().stream());
+        return Stream.concat(streamOwnQueues(), forwardedQueues.getQueues().stream());
+    }
+
+    private Stream<BatchQueue> streamOwnQueues() {
+        return Stream.concat(outboundQueues.getQueues().stream(), roomLane.getQueues().stream());
     }
 }

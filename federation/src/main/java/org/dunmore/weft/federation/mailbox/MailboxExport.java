@@ -42,7 +42,8 @@ public final class MailboxExport {
                 .streamKeys(Table.MAILBOX_RECEIPTS.createKey())
                 .iterator();
         allQueues
-                .filter(queue -> isOnPath(queue.queueId, queue.queueId.destination())
+                .filter(queue -> !queue.queueId.isForRooms()
+                        && isOnPath(queue.queueId, queue.queueId.destination())
                         && !queue.queueId.origin().equals(recipient))
                 .forEach(queues::add);
     }
@@ -59,7 +60,10 @@ public final class MailboxExport {
         if (receiptKeys.hasNext()) {
             BatchReceipt receipt =
                     BatchReceipt.parseReceipt(requireNonNull(context.getStore().get(receiptKeys.next())));
-            return isOnPath(receipt.queueId(), receipt.queueId().origin()) ? receipt.toMessage() : null;
+            return !receipt.queueId().isForRooms()
+                            && isOnPath(receipt.queueId(), receipt.queueId().origin())
+                    ? receipt.toMessage()
+                    : null;
         }
         exportedPosition = queues.element().findNextPosition(exportedPosition);
         byte[] batch = exportedPosition == 0 ? null : readBatch(queues.element());

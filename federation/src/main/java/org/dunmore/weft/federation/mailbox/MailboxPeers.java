@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class MailboxPeers {
     private final PeerManager peers;
     private final Set<String> unsupportedNames = new HashSet<>();
-    private final Set<String> namesWithoutHomeRequests = new HashSet<>();
+
+    /** Whether each server has the feature of homes, if it has shown that in this run. */
+    private final Map<String, Boolean> homesFeatureByName = new HashMap<>();
+
     private final Map<Connection, BatchChannel> channels = new HashMap<>();
     private final Scheduler scheduler;
 
@@ -29,16 +32,13 @@ final class MailboxPeers {
     }
 
     void handleHello(Connection connection) {
-        recordFeature(connection, MailboxMessage.FEATURE, unsupportedNames);
-        recordFeature(connection, MailboxMessage.HomeRequest.FEATURE, namesWithoutHomeRequests);
-    }
-
-    private static void recordFeature(Connection connection, String feature, Set<String> lackingNames) {
-        if (connection.hasFeature(feature)) {
-            lackingNames.remove(connection.getPeer().getName());
+        String serverName = connection.getPeer().getName();
+        if (connection.hasFeature(MailboxMessage.FEATURE)) {
+            unsupportedNames.remove(serverName);
         } else {
-            lackingNames.add(connection.getPeer().getName());
+            unsupportedNames.add(serverName);
         }
+        homesFeatureByName.put(serverName, connection.hasFeature(MailboxMessage.HomeRequest.FEATURE));
     }
 
     void handleDisconnected(Connection connection) {
@@ -51,8 +51,17 @@ final class MailboxPeers {
                 : new BatchChannel(connection, scheduler);
     }
 
-    boolean lacksHomeRequests(String serverName) {
-        return namesWithoutHomeRequests.contains(serverName);
+    boolean lacksHomesFeature(String serverName) {
+        return !homesFeatureByName.getOrDefault(serverName, true);
+    }
+
+    boolean hasHomesFeature(String serverName) {
+        return homesFeatureByName.getOrDefault(serverName, false);
+    }
+
+    /** Records a room batch or receipt of {@code serverName}, and returns whether it is the first sign of the feature. A {@code Hello} prevails. */
+    boolean recordRoomBatch(String serverName) {
+        return homesFeatureByName.putIfAbsent(serverName, true) == null;
     }
 
     Availability getAvailability(String serverName) {

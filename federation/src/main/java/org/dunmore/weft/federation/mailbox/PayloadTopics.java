@@ -60,7 +60,7 @@ public final class PayloadTopics {
         Availability availability = context.peers().getAvailability(peer.getName());
         return isStarted
                 && (availability == Availability.REACHABLE || availability == Availability.UNREACHABLE)
-                && !context.peers().lacksHomeRequests(peer.getName())
+                && !context.peers().lacksHomesFeature(peer.getName())
                 && (isOwnSiteCamp() || isCamp(peer));
     }
 

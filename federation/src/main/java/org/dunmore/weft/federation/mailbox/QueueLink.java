@@ -59,6 +59,8 @@ final class QueueLink {
     /** Whether a batch was refused, so that the link starts again once all statuses have arrived. */
     private boolean isRewinding;
 
+    private boolean hasSentBatch;
+
     private record SentMessage(int byteCount, long sentMillis) {}
 
     QueueLink(BatchQueue queue, Connection connection) {
@@ -68,14 +70,33 @@ final class QueueLink {
         channel = queue.context.peers().openChannel(connection);
         Homes homes = queue.context.getHomes();
         boolean deliversToCamp = isDirect && !queue.isOwn() && homes.isCamp(connection.getPeer());
-        sharesWindow = deliversToCamp || (!isDirect && queue.isOwn() && homes.isOwnSiteCamp());
-        needsOffer = !isDirect || deliversToCamp;
+        sharesWindow =
+                deliversToCamp || (queue.isOwn() && (isDirect ? queue.queueId.isForRooms() : homes.isOwnSiteCamp()));
+        needsOffer = mayHoldBatches(deliversToCamp);
         backoff = new Backoff(MIN_RETRY_MILLIS, queue.isOwn() ? MAX_RETRY_MILLIS : MAX_FORWARDING_RETRY_MILLIS);
+    }
+
+    /** An offer delays a live event by a round trip, so there is none for new room content or from the destination's first home. */
+    private boolean mayHoldBatches(boolean deliversToCamp) {
+        if (queue.isOwn() && queue.queueId.isForRooms()) {
+            return !queue.isEmpty();
+        }
+        Homes.Request request = queue.context.getHomes().findRequest(connection);
+        return !isDirect || (deliversToCamp && (request == null || !request.isFirstHome()));
     }
 
     /** Returns whether the peer has said that it holds every batch. */
     boolean isComplete() {
-        return !needsOffer && unansweredMessages.isEmpty() && queue.findNextPosition(sentPosition) == 0;
+        return !needsOffer && unansweredMessages.isEmpty() && !hasUnsentBatch();
+    }
+
+    /** Returns whether the peer holds every batch from before this connection, and so has had time to copy them. */
+    boolean isCompleteSinceEarlierContact() {
+        return isComplete() && !hasSentBatch;
+    }
+
+    private boolean hasUnsentBatch() {
+        return queue.findNextPosition(sentPosition) != 0 || queue.hasUnqueuedContent();
     }
 
     /** Asks what the peer holds before the next batch, because it may have received more from another server. */
@@ -88,13 +109,17 @@ final class QueueLink {
         if (isRewinding || backoff.getEndMillis() > now) {
             return;
         }
+        needsOffer &= !queue.isEmpty();
         if (unansweredMessages.isEmpty()
-                && (needsOffer || (offerBackoff.getEndMillis() <= now && queue.findNextPosition(sentPosition) == 0))) {
+                && (needsOffer || (offerBackoff.getEndMillis() <= now && !hasUnsentBatch() && !queue.isEmpty()))) {
             offerBackoff.recordFailure(now);
             connection.grantAllowance(RESPONSE_COST);
             sendMessage(new MailboxMessage.QueueOffer(queue.queueId, queue.findNextPosition(0)), 0);
         }
         while (!needsOffer && hasWindow()) {
+            if (queue.findNextPosition(sentPosition) == 0) {
+                queue.extendQueue();
+            }
             long position = queue.findNextPosition(sentPosition);
             byte[] batch = position == 0 ? null : queue.readBatch(position);
             if (batch == null) {
@@ -102,10 +127,12 @@ final class QueueLink {
                 return;
             }
             sentPosition = position;
+            hasSentBatch = true;
             offerBackoff.reset();
             offerBackoff.recordFailure(now);
             connection.grantAllowance(RESPONSE_COST);
-            sendMessage(new MailboxMessage.SignedBatch(batch), batch.length);
+            byte[] bytes = queue.isOwn() && !isDirect ? channel.omitSentBodies(batch) : batch;
+            sendMessage(new MailboxMessage.SignedBatch(bytes), bytes.length);
         }
     }
 
@@ -116,8 +143,12 @@ final class QueueLink {
         recordAnswer(unansweredMessages.remove());
         needsOffer = false;
         sentPosition = Math.clamp(status.heldPosition(), sentPosition, Batch.MAX_POSITION);
+        if (!isDirect) {
+            queue.recordHeldPosition(status.heldPosition());
+        }
         if (!isRewinding && status.result() != BatchResult.STORED) {
             isRewinding = true;
+            channel.clearSentBodies();
             if (isDirect && !queue.isOwn()) {
                 sendReceipt();
             }
@@ -149,9 +180,7 @@ final class QueueLink {
     }
 
     private boolean hasWindow() {
-        return sharesWindow
-                ? queue.findNextPosition(sentPosition) != 0 && channel.tryUseWindow(queue)
-                : unansweredBytes <= getWindowBytes();
+        return sharesWindow ? hasUnsentBatch() && channel.tryUseWindow(queue) : unansweredBytes <= getWindowBytes();
     }
 
     private int getWindowBytes() {

@@ -23,6 +23,9 @@ final class Seeds {
 
     private static final int MAX_SERVERS_FOR_SEED_LINKS = 128;
 
+    /** After a seed at a camp has answered again, a server of a large site has this long to connect instead. */
+    private static final long CAMP_DELAY_MILLIS = 5000;
+
     private static final class Seed {
         final String address;
         final Peer placeholder;
@@ -30,6 +33,9 @@ final class Seeds {
         Peer peer;
 
         boolean needed = true;
+
+        /** Whether the need is only that this server has no connection, which any other seed meets too. */
+        boolean reconnects;
 
         Seed(String address) {
             this.address = address;
@@ -64,7 +70,10 @@ final class Seeds {
 
     /** Requests one more connection to each seed that has none. */
     void requestConnections() {
-        seeds.forEach(seed -> seed.needed = !seed.peer.getName().equals(context.getServerName()));
+        for (Seed seed : seeds) {
+            seed.needed = !seed.peer.getName().equals(context.getServerName());
+            seed.reconnects = connections.isEmpty();
+        }
         alarm.wakeAfter(POLL_MILLIS / 10);
     }
 
@@ -129,7 +138,8 @@ final class Seeds {
 
     private void renewRequests() {
         for (Seed seed : seeds) {
-            seed.needed &= !seed.peer.isConnected();
+            boolean yields = seed.needed && seed.reconnects && isAtCamp(seed.peer);
+            seed.needed &= !seed.peer.isConnected() && !(yields && hasConnectionToLargeSite());
             if (!seed.needed) {
                 continue;
             }
@@ -137,8 +147,32 @@ final class Seeds {
                 seed.peer = seed.placeholder;
             }
             boolean urgent = seed.peer.failureCount == 0 || connections.isEmpty();
-            planner.requestConnection(seed.peer, urgent ? DialPriority.REQUIRED : DialPriority.LAZY);
+            DialPriority priority = urgent ? DialPriority.REQUIRED : DialPriority.LAZY;
+            if (yields && seed.peer.isUnreachable()) {
+                planner.requestProbe(seed.peer, priority);
+            } else if (!yields || context.scheduler().getNow() - seed.peer.getRecoveredMillis() >= CAMP_DELAY_MILLIS) {
+                planner.requestConnection(seed.peer, priority);
+            }
             alarm.wakeAfter(POLL_MILLIS);
         }
+    }
+
+    /** Returns whether {@code seed} is at a camp and another seed at a large site. Each returning server would cost that camp a handshake. */
+    private boolean isAtCamp(Peer seed) {
+        return !seed.getSiteLabel().isEmpty()
+                && !isAtLargeSite(seed)
+                && seeds.stream().anyMatch(other -> isAtLargeSite(other.peer));
+    }
+
+    private boolean hasConnectionToLargeSite() {
+        return connections.stream().anyMatch(connection -> isAtLargeSite(connection.getPeer()));
+    }
+
+    private boolean isAtLargeSite(Peer peer) {
+        return !peer.getSiteLabel().isEmpty()
+                && peers.stream()
+                                .filter(other -> other.getSiteLabel().equals(peer.getSiteLabel()))
+                                .count()
+                        > SiteMap.MAX_CAMP_SIZE;
     }
 }

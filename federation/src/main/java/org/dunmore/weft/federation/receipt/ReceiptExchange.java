@@ -72,6 +72,7 @@ public final class ReceiptExchange implements ReceiptGate {
     private final SequencedSet<RoomId> absentRoomIds = new LinkedHashSet<>();
 
     private BiConsumer<Room, String> listener = (_, _) -> {};
+    private BiConsumer<Room, String> publishListener = (_, _) -> {};
 
     /** {@code isLogVerified} returns false while a replica of the server log may hold later rows than this disk. */
     public ReceiptExchange(
@@ -102,6 +103,21 @@ public final class ReceiptExchange implements ReceiptGate {
             ownReceipts.storeCopy(room, receipt);
         }
         getChannels(room).forwardReceipt(subject);
+        publishListener.accept(room, subject);
+    }
+
+    /** {@code newListener} gets the subject of each receipt that this server signs for its users. */
+    public void setPublishListener(BiConsumer<Room, String> newListener) {
+        publishListener = newListener;
+    }
+
+    /** Returns this server's receipts of {@code room}, if {@code serverName} may have them. */
+    public List<ReadReceipt> listOwnReceipts(Room room, String serverName) {
+        return !sharesRoom(room, serverName)
+                ? List.of()
+                : store.loadReceipts(room).stream()
+                        .filter(receipt -> receipt.getServerName().equals(context.getServerName()))
+                        .toList();
     }
 
     private void restoreReceipt(Room room, ReadReceipt receipt) {
@@ -171,8 +187,15 @@ public final class ReceiptExchange implements ReceiptGate {
 
     public void applyBundleMessage(String writerName, Message.ReadReceipts message) {
         Room room = context.rooms().findRoom(message.roomId());
-        if (room != null && sharesRoom(room, writerName) && message.body() instanceof Batch batch) {
-            batch.receipts().stream()
+        if (room != null && message.body() instanceof Batch batch) {
+            importReceipts(room, writerName, batch.receipts());
+        }
+    }
+
+    /** Stores the valid {@code receipts}, which {@code senderName} has sent without a connection. */
+    public void importReceipts(Room room, String senderName, List<ReadReceipt> receipts) {
+        if (!receipts.isEmpty() && sharesRoom(room, senderName)) {
+            receipts.stream()
                     .filter(receipt -> store.checkReceipt(room, receipt) == ReceiptStore.Outcome.VALID)
                     .forEach(receipt -> importReceipt(room, receipt));
         }

@@ -43,6 +43,10 @@ final class AnnouncedTips {
         lastAnnouncedMillis = now;
     }
 
+    List<EventId> getLastTips() {
+        return lastTips;
+    }
+
     long getLastAnnouncedMillis() {
         return lastAnnouncedMillis;
     }

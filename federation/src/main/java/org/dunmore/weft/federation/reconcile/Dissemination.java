@@ -38,6 +38,9 @@ public interface Dissemination {
     /** Returns whether no presence report lists the member {@code peer}, so that the tree does not deliver to it. */
     boolean isAbsent(Peer peer);
 
+    /** Returns whether {@code peer} must learn that this server holds its tips, or it would send them again in a batch. */
+    boolean confirmsTips(Peer peer);
+
     /** Returns when {@code peer} left the tree, or the distant past if it is present. */
     long getAbsenceStartMillis(Peer peer);
 

@@ -275,7 +275,8 @@ final class LinkAdvertiser {
         if (!largeGrowth
                 && announcedFrontier == room.getCurrentFrontier()
                 && local.sendLimit().isLogSendable()
-                && link.announcedTips.containsTips(tips)) {
+                && link.announcedTips.containsTips(tips)
+                && !dissemination.confirmsTips(peer)) {
             // The peer has announced every tip of this server, so it lacks nothing. It needs the tips only after a
             // change of state, to tell this server if a later resolution drops its join.
             announcedAllTips = true;

@@ -30,6 +30,9 @@ public final class OfflinePackExport {
     private boolean isForInvitee;
     private @Nullable List<Head> repeatedHeads;
 
+    /** The only server whose events are exported, if there is one. */
+    private @Nullable String originName;
+
     private OfflinePackExport(RoomReplica replica, EventSet held, List<Head> heads, @Nullable EventSet permitted) {
         room = replica.getRoom();
         packs = replica.getLocalRoom().packs();
@@ -100,6 +103,29 @@ public final class OfflinePackExport {
     }
 
     /**
+     * Opens an export of this server's own events from {@code startPosition}. Its heads are the room's tips, or the removal of
+     * a former member. Returns null if {@code serverName} is no present or former member, or may read nothing.
+     */
+    public static @Nullable OfflinePackExport openOwnExport(RoomReplica replica, String serverName, int startPosition) {
+        Room room = replica.getRoom();
+        OfflinePackExport export;
+        if (room.getServers().getAdmittingServers().contains(serverName) && !room.isWithheldFrom(serverName)) {
+            List<Head> tips = room.getChains().getTips().stream()
+                    .map(tip -> createHead(room, room.getEvent(tip.getHeadPosition()), true))
+                    .toList();
+            export = new OfflinePackExport(replica, new EventSet(room), tips, null);
+        } else {
+            export = openExport(replica, serverName, List.of(), new int[0]);
+        }
+        if (export == null || export.isForInvitee) {
+            return null;
+        }
+        export.cursor = Math.max(export.cursor, startPosition);
+        export.originName = replica.getLocalRoom().getServerName();
+        return export;
+    }
+
+    /**
      * Searches as a link does from announced tips. The recipient's own events always count, since a bundle of the whole
      * history, or one for a server that has lost its disk, assumes no others.
      */
@@ -145,6 +171,11 @@ public final class OfflinePackExport {
         return isForInvitee;
     }
 
+    /** Returns the position at which the next pack starts. */
+    public int getCursor() {
+        return cursor;
+    }
+
     public boolean hasWork() {
         return cursor < limit && !room.isDeleted();
     }
@@ -169,13 +200,25 @@ public final class OfflinePackExport {
             cursor = stored.range().getEndPosition();
             return stored.bytes().get();
         }
+        return buildPack(
+                packs.findNextPackStart(cursor, limit), PackSizes.MAX_TARGET_COUNT * PackSizes.MAX_MEAN_CONTENT_BYTES);
+    }
+
+    /** Like {@link #readPack()}, but the pack ends at the first cut point after {@code targetContentBytes}. */
+    public byte @Nullable [] readPack(int targetContentBytes) {
+        return buildPack(limit, targetContentBytes);
+    }
+
+    private boolean isExcluded(StoredEvent event) {
+        return held.contains(event)
+                || (permitted != null && !permitted.contains(event))
+                || (originName != null
+                        && !room.getOrigin(event).getCertificate().name().equals(originName));
+    }
+
+    private byte @Nullable [] buildPack(int endPosition, int targetContentBytes) {
         PackBuilder.Result result = PackBuilder.buildPack(
-                room,
-                cursor,
-                packs.findNextPackStart(cursor, limit),
-                PackSizes.MAX_TARGET_COUNT,
-                PackSizes.MAX_TARGET_COUNT * PackSizes.MAX_MEAN_CONTENT_BYTES,
-                event -> held.contains(event) || (permitted != null && !permitted.contains(event)));
+                room, cursor, endPosition, PackSizes.MAX_TARGET_COUNT, targetContentBytes, this::isExcluded);
         cursor = result.endPosition();
         Pack pack = result.pack();
         return pack == null ? null : PackCodec.encode(pack);

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -58,6 +59,7 @@ final class MemberCopies {
     private final ChunkIndex index;
     private final ObjIntConsumer<Room> receiptListener;
     private final Consumer<Room> changeListener;
+    private final BiPredicate<Room, Peer> takesBatches;
     private final Alarm alarm;
     private final Map<RoomId, Request> requests = new LinkedHashMap<>();
 
@@ -74,6 +76,7 @@ final class MemberCopies {
             Replicator replicator,
             Outbox outbox,
             AbsentServers absentServers,
+            BiPredicate<Room, Peer> takesBatches,
             ObjIntConsumer<Room> receiptListener,
             Consumer<Room> changeListener) {
         this.context = context;
@@ -81,6 +84,7 @@ final class MemberCopies {
         this.replicator = replicator;
         this.outbox = outbox;
         this.absentServers = absentServers;
+        this.takesBatches = takesBatches;
         this.receiptListener = receiptListener;
         this.changeListener = changeListener;
         index = new ChunkIndex(context.store());
@@ -92,10 +96,10 @@ final class MemberCopies {
         return room.getServers().getJoinedServers().stream().anyMatch(name -> isHolder(room, name));
     }
 
-    /** Returns whether no other joined server of {@code room} is connected, and a dial of one has failed. */
+    /** Returns whether no other joined server of {@code room} is connected, and a dial of one has failed that takes no batches now. */
     boolean isIsolated(Room room) {
         return streamMembers(room).noneMatch(Peer::isConnected)
-                && streamMembers(room).anyMatch(Peer::isUnreachable);
+                && streamMembers(room).anyMatch(peer -> peer.isUnreachable() && !takesBatches.test(room, peer));
     }
 
     /** Returns whether no member subscribes to {@code room} or confirms an own event, as when its disk is full. */
@@ -186,6 +190,30 @@ final class MemberCopies {
         }
     }
 
+    /** Records that {@code serverName} has said that it holds the own event at {@code position}. */
+    void recordConfirmation(Room room, String serverName, int position) {
+        if (isHolder(room, serverName) && position > findConfirmedPosition(room)) {
+            cancelRequest(room);
+            confirmEvent(room, serverName, position);
+        }
+    }
+
+    /** Records that {@code serverName} lacks events, although it may have confirmed them. */
+    void revokeReceipt(Room room, String serverName) {
+        ChunkIndex.Receipt receipt = index.findReceipt(room);
+        if (receipt != null && receipt.serverName().equals(serverName)) {
+            index.putReceipt(room, new ChunkIndex.Receipt(serverName, 0));
+            checkedPositions.remove(room.getId());
+            changeListener.accept(room);
+        }
+    }
+
+    private void confirmEvent(Room room, String serverName, int position) {
+        checkedPositions.put(room.getId(), position);
+        index.putReceipt(room, new ChunkIndex.Receipt(serverName, position));
+        receiptListener.accept(room, position);
+    }
+
     void removeRoom(Room room) {
         cancelRequest(room);
         checkedPositions.remove(room.getId());
@@ -212,6 +240,9 @@ final class MemberCopies {
     private void advanceRequest(Request request, long now) {
         Room room = request.room;
         if (!hasHolder(room) || !(request.isStalled() || streamMembers(room).anyMatch(Peer::isConnected))) {
+            if (isIsolated(room)) {
+                changeListener.accept(room);
+            }
             return;
         }
         List<RoomLink> links = replicator.openReplica(room.getId()).getLinks().stream()
@@ -252,9 +283,7 @@ final class MemberCopies {
         OfferDelivery offer =
                 new OfferDelivery(room.getId(), room.getEvent(position).getId(), member.getName(), _ -> {
                     requests.remove(room.getId());
-                    checkedPositions.put(room.getId(), position);
-                    index.putReceipt(room, new ChunkIndex.Receipt(member.getName(), position));
-                    receiptListener.accept(room, position);
+                    confirmEvent(room, member.getName(), position);
                 });
         outbox.addDelivery(offer, Delivery.Priority.BACKGROUND);
         return offer;

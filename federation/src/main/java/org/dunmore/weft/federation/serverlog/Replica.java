@@ -42,6 +42,10 @@ final class Replica {
     static final long STALL_TIMEOUT_MILLIS = 20_000;
 
     private static final long MAX_POSTPONEMENT_MILLIS = 30_000;
+
+    /** Above the interval at which waiting batches repeat their report. */
+    private static final long POSTPONEMENT_MILLIS = 3000;
+
     private static final long REFUSAL_PAUSE_MILLIS = 60_000;
     private static final long FAILURE_MILLIS = 3_600_000;
 
@@ -116,7 +120,7 @@ final class Replica {
     private boolean uploadsMerged;
     private long transferBalance;
     private long nextWriteMillis = Scheduler.DISTANT_PAST;
-    private long lastWriteMillis = Scheduler.DISTANT_PAST;
+    private long postponedMillis;
     private long pausedUntilMillis = Scheduler.DISTANT_PAST;
     private long failedUntilMillis = Scheduler.DISTANT_PAST;
     private long firstContactMillis = Scheduler.NEVER;
@@ -281,12 +285,14 @@ final class Replica {
         reconcilers.values().forEach(reconciler -> reconciler.handleChange(id));
     }
 
-    /** Leaves the link to another site to other traffic, but for at most {@link #MAX_POSTPONEMENT_MILLIS} after a write. */
+    /** Leaves the link to another site to other traffic, but for at most {@link #MAX_POSTPONEMENT_MILLIS} of contact after a write. */
     void postponeWrite() {
-        if (peer.isShared()) {
-            long endMillis = Math.min(
-                    scheduler.getNow() + REMOTE_WRITE_INTERVAL_MILLIS, lastWriteMillis + MAX_POSTPONEMENT_MILLIS);
-            nextWriteMillis = Math.max(nextWriteMillis, endMillis);
+        long now = scheduler.getNow();
+        long startMillis = Math.max(nextWriteMillis, now);
+        long delayMillis = now + POSTPONEMENT_MILLIS - startMillis;
+        if (peer.isShared() && delayMillis > 0 && postponedMillis < MAX_POSTPONEMENT_MILLIS) {
+            postponedMillis += peer.isConnected() ? delayMillis : 0;
+            nextWriteMillis = startMillis + delayMillis;
         }
     }
 
@@ -546,7 +552,7 @@ final class Replica {
         LogMessage.Write write = reconciler.createWrite(
                 channel.getBatchBytes(), defersChunks ? RecordId.FIRST_CHUNK : RecordId.END, owner.mayDelete());
         if (write != null) {
-            lastWriteMillis = scheduler.getNow();
+            postponedMillis = 0;
             boolean isFull = write.updates().size() == LogMessage.MAX_RECORD_COUNT;
             wroteAll = !isFull && hasSentAll(reconciler);
             if (wroteAll || (!isFull && defersChunks && !reconciler.hasUnsentRows())) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -22,6 +23,7 @@ import org.dunmore.weft.core.serverlog.LogQuota;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.peer.Directory;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -84,6 +86,7 @@ final class RoomArchive {
             Directory directory,
             Replicator replicator,
             Outbox outbox,
+            BiPredicate<Room, Peer> takesBatches,
             Consumer<RoomId> importListener) {
         this.context = context;
         this.storageAvailable = storageAvailable;
@@ -95,7 +98,14 @@ final class RoomArchive {
         importer = new ChunkImporter(context, index, replicator, this::handleImported);
         alarm = new Alarm(context.scheduler(), this::runSteps);
         memberCopies = new MemberCopies(
-                context, directory, replicator, outbox, absentServers, this::handleReceipt, this::handleAppended);
+                context,
+                directory,
+                replicator,
+                outbox,
+                absentServers,
+                takesBatches,
+                this::handleReceipt,
+                this::handleAppended);
         isolationAlarm = new Alarm(context.scheduler(), this::detectIsolationChanges);
     }
 
@@ -137,6 +147,10 @@ final class RoomArchive {
             throttledRoomIds.clear();
             alarm.wakeNow();
         }
+    }
+
+    MemberCopies getMemberCopies() {
+        return memberCopies;
     }
 
     void handlePeerChanged() {

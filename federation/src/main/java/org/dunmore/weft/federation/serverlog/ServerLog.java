@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -83,6 +84,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private final LockedLogs lockedLogs;
     private final RecoveryKeys recoveryKeys;
     private final RoomArchive archive;
+    private BiPredicate<Room, Peer> takesBatches = (_, _) -> false;
     private final UploadBudget uploadBudget;
     private final Replica.Owner replicaOwner = new ReplicaOwner();
     private final Alarm alarm;
@@ -137,6 +139,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 peers.getDirectory(),
                 replicator,
                 outbox,
+                (room, peer) -> takesBatches.test(room, peer),
                 this::detectReturnedEvents);
         uploadBudget = new UploadBudget(context, replicas.values(), () -> mergingInbox);
         lastSource = peers.getDirectory().getPeer(context.getServerName());
@@ -251,6 +254,21 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 && !lockedLogs.hasLockedLog()
                 && areRowsReady()
                 && replicas.values().stream().noneMatch(replica -> replica.isReturning(false));
+    }
+
+    /** {@code predicate} accepts the members without a connection that are about to get a room's new events through homes. */
+    public void setBatchPredicate(BiPredicate<Room, Peer> predicate) {
+        takesBatches = predicate;
+    }
+
+    /** Records that {@code serverName} has said that it holds the own event at {@code position}. */
+    public void recordConfirmation(Room room, String serverName, int position) {
+        archive.getMemberCopies().recordConfirmation(room, serverName, position);
+    }
+
+    /** Records that {@code serverName} has requested events of {@code room}, so that its receipt proves nothing. */
+    public void revokeReceipt(Room room, String serverName) {
+        archive.getMemberCopies().revokeReceipt(room, serverName);
     }
 
     @Override

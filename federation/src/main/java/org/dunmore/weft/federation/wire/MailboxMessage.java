@@ -15,16 +15,27 @@ public sealed interface MailboxMessage {
     /** The limit on a signed record, batch or receipt. */
     int MAX_SIGNED_BYTES = 384 << 10;
 
-    /** The two ends of a queue of batches. */
-    record QueueId(String origin, String destination) {
+    /** The two ends of a queue of batches. A pair has one queue for room events, and one for all else. */
+    record QueueId(String origin, String destination, boolean isForRooms) {
+        /** No server name starts with it. */
+        private static final String ROOMS_PREFIX = "#";
+
+        public QueueId(String origin, String destination) {
+            this(origin, destination, false);
+        }
+
         public static QueueId read(ByteReader reader) {
+            String origin = reader.readString(Identifiers.MAX_BYTES + ROOMS_PREFIX.length(), "origin length");
+            boolean isForRooms = origin.startsWith(ROOMS_PREFIX);
             return new QueueId(
-                    reader.readString(Identifiers.MAX_BYTES, "origin length"),
-                    reader.readString(Identifiers.MAX_BYTES, "destination length"));
+                    isForRooms ? origin.substring(ROOMS_PREFIX.length()) : origin,
+                    reader.readString(Identifiers.MAX_BYTES, "destination length"),
+                    isForRooms);
         }
 
         public ByteWriter write(ByteWriter writer) {
-            return writer.writeString(origin).writeString(destination);
+            return writer.writeString(isForRooms ? ROOMS_PREFIX + origin : origin)
+                    .writeString(destination);
         }
     }
 
@@ -66,6 +77,7 @@ public sealed interface MailboxMessage {
 
     /** A camp asks a home for its batches, for the rest of the connection. The second home sends only what the first does not. */
     record HomeRequest(boolean isFirstHome) implements MailboxMessage {
+        /** It also covers the queues of room batches. */
         public static final String FEATURE = "homes";
     }
 

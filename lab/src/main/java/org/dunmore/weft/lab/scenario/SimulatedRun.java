@@ -17,6 +17,7 @@ import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.Topology;
 import org.dunmore.weft.lab.network.Flow;
 import org.dunmore.weft.lab.network.LinkTable;
+import org.dunmore.weft.lab.simulator.KeylessMailboxHandler;
 import org.dunmore.weft.lab.simulator.ServerProcess;
 import org.dunmore.weft.lab.simulator.SimulatedNetwork;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
@@ -82,6 +83,7 @@ final class SimulatedRun {
         this.scenario = scenario;
         this.options = options;
         simulation = new Simulation(scenario.cluster().seed, scenario.cluster().serverCount);
+        simulation.setMailboxHandlerFactory(_ -> new KeylessMailboxHandler());
         network = simulation.getNetwork();
         traffic = new SimulatedTraffic(
                 simulation, scenario.population(), scenario.traffic(), scenario.cluster().hostileBehaviors);
