@@ -5,7 +5,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 /** Decides whether to fetch from a peer outside the tree whose announced events are missing (docs/internals/catch-up.md#fetches). */
 public final class FetchPolicy {
     /** No report delays a fetch over an idle link for longer, which leaves half of P4's 60 s to the transfer. */
-    static final long MAX_WAIT_MILLIS = 30_000;
+    public static final long MAX_WAIT_MILLIS = 30_000;
 
     /** The limit over a camp's busy link, and for a slow gap on any busy link. A second copy would only delay the first. */
     static final long MAX_BUSY_WAIT_MILLIS = 160_000;

@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.catchup.RangeScheduler;
 import org.dunmore.weft.federation.catchup.RangeScheduler.Source;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.InboundRanges.Mode;
 import org.dunmore.weft.federation.reconcile.InboundRanges.Response;
 import org.dunmore.weft.federation.reconcile.OpenRanges.Range;
@@ -105,6 +106,14 @@ final class RangePlan {
     boolean isGapAssigned() {
         return !sources.isEmpty()
                 && listSources().stream().allMatch(source -> source.backlogCount() < getMinRangeCount());
+    }
+
+    /** Returns whether the gap is divided between the site of {@code peer} and another. Then a source that fails there is replaced as late. */
+    boolean usesLinkBesideOthers(Peer peer) {
+        long siteSourceCount = sources.keySet().stream()
+                .filter(stream -> stream.link.getPeer().getSite().equals(peer.getSite()))
+                .count();
+        return siteSourceCount > 0 && siteSourceCount < sources.size();
     }
 
     private @Nullable Range getFirstRange() {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.federation.catchup.FetchPolicy;
 import org.dunmore.weft.federation.catchup.FetchPolicy.Relation;
 import org.dunmore.weft.federation.catchup.FetchReason;
 import org.dunmore.weft.federation.catchup.FetchScheduler;
@@ -59,6 +60,8 @@ final class RoomFetcher implements Subscription.Listener {
     /** Since when the import has waited for the packs of a gap at every update. */
     private long importIdleSinceMillis = Scheduler.NEVER;
 
+    private long lastParentReportMillis = Scheduler.DISTANT_PAST;
+
     RoomFetcher(
             FetchScheduler scheduler,
             Dissemination tree,
@@ -89,6 +92,7 @@ final class RoomFetcher implements Subscription.Listener {
         importIdleSinceMillis =
                 gapReported && !streams.hasQueuedPacks() ? Math.min(importIdleSinceMillis, now) : Scheduler.NEVER;
         updateParent(links, now);
+        yieldToParentReport(now);
         List<Candidate> candidates = new ArrayList<>();
         boolean anyMissing = plan.updateRanges(lastStallMillis, now);
         for (RoomLink link : links) {
@@ -111,7 +115,7 @@ final class RoomFetcher implements Subscription.Listener {
                 if (stream.ranges.getMode() == InboundRanges.Mode.FOLLOWING) {
                     checkOwnStream(link, missingSinceMillis, now);
                 }
-            } else if (!subscription.isFetching()) {
+            } else if (!subscription.isFetching() && !plan.usesLinkBesideOthers(link.getPeer())) {
                 if ((gapReported || subscription.source.hasTarget())
                         && link.getPeer().isShared()
                         && (getRelation(link).compareTo(Relation.CONNECTED) < 0
@@ -314,6 +318,28 @@ final class RoomFetcher implements Subscription.Listener {
                 parentSinceMillis = now;
             }
         }
+    }
+
+    /**
+     * Ends the fetches from other sites that have stored nothing, when the parent in this site first reports a gap. They would not
+     * have started after that report, so a false one gains nothing by coming late.
+     */
+    private void yieldToParentReport(long now) {
+        if (streams.listReportingStreams(false).stream()
+                .noneMatch(stream -> stream.link.getOwnMode() == LinkMode.EAGER)) {
+            return;
+        }
+        if (now - lastParentReportMillis > FetchPolicy.MAX_WAIT_MILLIS && remoteLeadBytes <= 0) {
+            for (InboundStream stream : streams.listStreams()) {
+                FetchSource source = getLink(stream.link.getPeer()).getSubscription().source;
+                if (stream.link.getPeer().isShared()
+                        && source.isUnconfirmed()
+                        && source.getReason() != FetchReason.OFFER) {
+                    source.pauseFetch();
+                }
+            }
+        }
+        lastParentReportMillis = now;
     }
 
     /** A new parent at the site of {@code peer} is about to send the missing events over the same link, so the wait restarts. */

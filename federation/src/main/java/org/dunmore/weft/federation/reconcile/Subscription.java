@@ -260,6 +260,9 @@ public final class Subscription implements InboundStream.Listener {
             restartStream();
         } else if (stream.ranges.getMode() != InboundRanges.Mode.PAUSED) {
             stream.requestRange(RangeAction.PAUSE, 0, ChainVector.listChainLengths(local.room()), List.of());
+            if (source.isActive()) {
+                source.recordFailure(local.getNow());
+            }
             timer.wakeNow();
         }
     }
@@ -505,7 +508,7 @@ public final class Subscription implements InboundStream.Listener {
         if (inbound != null
                 && inbound.ranges.getMode() == InboundRanges.Mode.PAUSED
                 && source.isActive()
-                && source.getStartMillis() > inbound.ranges.getRequestMillis()) {
+                && source.getStartMillis() >= inbound.ranges.getRequestMillis()) {
             // A fetch replaces the paused stream, whose peer assumes that other sources deliver their ranges.
             cancelInbound();
         }

@@ -7,6 +7,7 @@ import java.util.function.ToIntFunction;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.federation.wire.PackCodec;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ class SeveralLinksTest {
     private final TreeFixture fixture = new TreeFixture("abcd");
     private final Simulation simulation = fixture.simulation;
     private long receivedBytes;
+    private int receivedEventCount;
     private int rangeRequestCount;
 
     @Test
@@ -57,6 +59,25 @@ class SeveralLinksTest {
 
         assertThat(simulation.awaitConvergence(roomId, simulation.getServers())).isLessThan(13_000);
         assertThat(receivedBytes).isLessThan(COPY_BYTES * 13 / 10);
+    }
+
+    /** The live events take a third of one link. */
+    @Test
+    void liveEventsCrossOnceAfterADividedGap() {
+        RoomId roomId = startHeal();
+        int gapEndLength = simulation.getServer(0).getRoom(roomId).getLength();
+        simulation.repeatAction(15, () -> {
+            var _ = simulation.getUser(0).sendMessages(roomId, 1, BODY_BYTES);
+        });
+        simulation.runUntil(
+                () -> simulation.getServer(3).getRoom(roomId).getLength() >= gapEndLength, 40_000, () -> "no heal");
+        simulation.runFor(10_000);
+        int requestCount = rangeRequestCount;
+        simulation.runFor(10_000);
+
+        assertThat(rangeRequestCount).isEqualTo(requestCount);
+        assertThat(receivedEventCount)
+                .isLessThan(simulation.getServer(3).getRoom(roomId).getLength() * 110 / 100);
     }
 
     @Test
@@ -116,6 +137,7 @@ class SeveralLinksTest {
             Message message = MessageCodec.decode(frame);
             if (target.getIndex() == 3 && message instanceof Message.PackChunk chunk) {
                 receivedBytes += chunk.bytes().length;
+                receivedEventCount += chunk.offset() == 0 ? PackCodec.readEventCount(chunk.bytes()) : 0;
             } else if (message instanceof Message.RangeRequest) {
                 rangeRequestCount++;
             }
