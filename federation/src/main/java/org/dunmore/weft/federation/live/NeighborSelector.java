@@ -113,6 +113,7 @@ final class NeighborSelector {
                 .thenComparingInt(topology::getRankInSite)
                 .thenComparing(penalties::wasDemoted)
                 .thenComparing(topology::isAtRemoteCamp)
+                .thenComparing(peer -> penalties.saturatedLinks.isAvoided(peer, now))
                 .thenComparingInt(this::getPathCost)
                 // In a heal, working links are not exchanged for equal ones, whose handshakes would delay the gaps.
                 .thenComparing(peer -> healing && !peer.isConnected()));
@@ -125,8 +126,8 @@ final class NeighborSelector {
         int length = replica.getRoom().getLength();
         lengthWithParent = parent == null ? Math.min(lengthWithParent, length) : length;
         for (Peer neighbor : parent == null ? List.<Peer>of() : neighbors) {
-            if (topology.isAtRemoteCamp(neighbor) && peers.yieldsToHeal()) {
-                // Its uplink has no room for a handshake now.
+            if (lazyPriority == DialPriority.LAZY && topology.isAtRemoteCamp(neighbor) && peers.yieldsToHeal()) {
+                // Its uplink has no capacity for a handshake that convergence does not need.
                 break;
             }
             dials.requestConnection(neighbor, lazyPriority);

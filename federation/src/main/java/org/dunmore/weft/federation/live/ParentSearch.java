@@ -24,7 +24,7 @@ final class ParentSearch {
     private static final long NEW_CONNECTION_MILLIS = 15_000;
     private static final int QUEUED_TIMEOUT_FACTOR = 3;
     private static final int MAX_FAILOVER_DIALS = 6;
-    private static final int LARGER_SITE_PERIODS = 2;
+    private static final int WIDER_LINK_PERIODS = 2;
 
     private final RoomReplica replica;
     private final PeerManager peers;
@@ -102,7 +102,7 @@ final class ParentSearch {
             if (peer.isConnected()
                     && !peer.isOverdue()
                     && !awaitsTopOfSite(peer, now)
-                    && !awaitsLargerSite(peer, now)
+                    && !awaitsWiderLink(peer, now)
                     && (!peer.isShared() || farAllowed || connecting.contains(peer))) {
                 return peer;
             }
@@ -112,7 +112,7 @@ final class ParentSearch {
             boolean isAwaitedTop = topology.getRankInSite(neighbor) == 0
                     && connecting.stream().allMatch(peer -> awaitsTopOfSite(peer, now));
             if (!connecting.contains(neighbor)
-                    && !awaitsLargerSite(neighbor, now)
+                    && !awaitsWiderLink(neighbor, now)
                     && (!neighbor.isShared() || (farAllowed && (connecting.isEmpty() || overdue || isAwaitedTop)))) {
                 connecting.add(neighbor);
                 connectingSinceMillis = now;
@@ -184,14 +184,18 @@ final class ParentSearch {
         return (yields ? QUEUED_TIMEOUT_FACTOR : 1) * candidate.getHandshakePeriodMillis();
     }
 
-    /** A parent at a camp would pass the room's gap through its uplink, so in a heal the other candidates get time to connect. */
-    private boolean awaitsLargerSite(Peer peer, long now) {
-        return topology.isAtRemoteCamp(peer)
+    /** A camp's uplink or a saturated link would delay the room's gap, so in a heal the other candidates get time to connect. */
+    private boolean awaitsWiderLink(Peer peer, long now) {
+        return hasNarrowLink(peer, now)
                 && peers.isHealing()
                 && now - Math.max(startMillis, peer.getReachableSinceMillis())
-                        < LARGER_SITE_PERIODS * peer.getHandshakePeriodMillis()
+                        < WIDER_LINK_PERIODS * peer.getHandshakePeriodMillis()
                 && topology.getCandidates().stream()
-                        .anyMatch(candidate -> !topology.isAtRemoteCamp(candidate) && mayRespond(candidate, now));
+                        .anyMatch(candidate -> !hasNarrowLink(candidate, now) && mayRespond(candidate, now));
+    }
+
+    private boolean hasNarrowLink(Peer peer, long now) {
+        return topology.isAtRemoteCamp(peer) || penalties.saturatedLinks.isAvoided(peer, now);
     }
 
     private boolean mayRespond(Peer candidate, long now) {

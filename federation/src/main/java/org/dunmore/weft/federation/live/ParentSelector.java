@@ -33,7 +33,6 @@ final class ParentSelector {
     private final RelayPenalties penalties;
     private final NeighborSelector selector;
     private final ParentSearch search;
-    private final SaturationDetector saturation;
 
     /** Delays the return to {@link #lastSilentParent}, which may fall silent again. */
     private final Backoff returnBackoff = new Backoff(SETTLE_MILLIS / 4, 16 * SETTLE_MILLIS);
@@ -63,7 +62,6 @@ final class ParentSelector {
         this.penalties = penalties;
         selector = new NeighborSelector(replica, peers, dials, topology, penalties);
         search = new ParentSearch(replica, peers, dials, topology, selector, penalties);
-        saturation = new SaturationDetector(replica);
     }
 
     /** Updates the parent and the neighbors, and returns when to call again. */
@@ -196,13 +194,16 @@ final class ParentSelector {
                 .filter(peer -> peer.isConnected()
                         && !peer.getSite().equals(current.getSite())
                         && !penalties.isDemoted(peer, now)
+                        && !penalties.saturatedLinks.isAvoided(peer, now)
                         && (topology.isAtCamp(current) || !topology.isAtCamp(peer))
                         && topology.getRankInSite(peer) == 0)
                 .findFirst()
                 .orElse(null);
-        if (saturation.shouldLeaveLink(current, parentSinceMillis, alternative, now)) {
-            penalties.demoteInRoom(current, now);
-            return alternative;
+        if (alternative != null && current.isShared() && !replica.isGapReported()) {
+            penalties.saturatedLinks.sampleLink(current, alternative, now);
+            if (penalties.saturatedLinks.isAvoided(current, now)) {
+                return alternative;
+            }
         }
         boolean demoted = penalties.isDemoted(current, now);
         Peer preferred = neighbors.stream()
@@ -227,6 +228,7 @@ final class ParentSelector {
 
     private boolean isWorthExchanging(Peer current, Peer preferred, long now) {
         if (penalties.isDemoted(preferred, now)
+                || (penalties.saturatedLinks.isAvoided(preferred, now) && !penalties.isDemoted(current, now))
                 || (preferred.equals(lastSilentParent) && now < returnBackoff.getEndMillis())) {
             return false;
         }

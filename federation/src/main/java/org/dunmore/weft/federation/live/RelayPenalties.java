@@ -12,17 +12,20 @@ import org.dunmore.weft.federation.reconcile.RoomReplica;
 /** The members that one room does not rely on as relays. They rank behind all other candidates. */
 final class RelayPenalties {
 
+    final SaturatedLinks saturatedLinks;
+
     private final RoomReplica replica;
     private final PeerManager peers;
     private final Map<Peer, Demotion> roomDemotions = new HashMap<>();
 
-    RelayPenalties(RoomReplica replica, PeerManager peers) {
+    RelayPenalties(RoomReplica replica, PeerManager peers, SaturatedLinks saturatedLinks) {
+        this.saturatedLinks = saturatedLinks;
         this.replica = replica;
         this.peers = peers;
     }
 
     /** Demotes {@code parent} in this room, for twice as long as the last time. */
-    void demoteInRoom(Peer parent, long now) {
+    private void demoteInRoom(Peer parent, long now) {
         roomDemotions
                 .computeIfAbsent(
                         parent, _ -> new Demotion(replica.getLink(parent).getState()))

@@ -56,13 +56,15 @@ public final class TreeDissemination implements Dissemination {
     public static Function<RoomReplica, Dissemination> createFactory(
             NodeContext context, PeerManager peers, Supplier<BatchRoutes> batchRoutes) {
         DialRenewer renewer = new DialRenewer(context.scheduler(), peers.getPlanner());
-        return replica -> new TreeDissemination(context, peers, renewer, batchRoutes, replica);
+        SaturatedLinks saturatedLinks = new SaturatedLinks(peers.getDirectory().getPeer(context.getServerName()));
+        return replica -> new TreeDissemination(context, peers, renewer, saturatedLinks, batchRoutes, replica);
     }
 
     private TreeDissemination(
             NodeContext context,
             PeerManager peers,
             DialRenewer renewer,
+            SaturatedLinks saturatedLinks,
             Supplier<BatchRoutes> batchRoutes,
             RoomReplica replica) {
         this.batchRoutes = batchRoutes;
@@ -72,7 +74,7 @@ public final class TreeDissemination implements Dissemination {
         scheduler = context.scheduler();
         metered = context.settings().metered();
         Peer self = peers.getDirectory().getPeer(context.getServerName());
-        penalties = new RelayPenalties(replica, peers);
+        penalties = new RelayPenalties(replica, peers, saturatedLinks);
         topology =
                 new RoomTopology(replica, peers.getDirectory(), peers.getSites(), self, penalties, this::needsNoDial);
         selector = new ParentSelector(self.getName(), peers, dials, replica, topology, penalties);

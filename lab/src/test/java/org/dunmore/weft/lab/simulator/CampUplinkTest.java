@@ -13,7 +13,6 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a camp keeps off its uplink. Servers 0 to 7 are at the hub, and servers 8 and 9 are two camps. */
 class CampUplinkTest {
@@ -74,18 +73,12 @@ class CampUplinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "camps that reach each other wait two periods for a hub that has answered in the heal",
-            withExceptions = AssertionError.class)
     void hubThatFallsSilentInAHealDelaysCampsNoLongerThanOneThatWasSilentBefore() {
         campsDoNotWaitForTheHandshakeTimeoutsOfAPausedHub(3000, 6000);
     }
 
     /** Server 0 is the parent of both camps in one room, and withholds. Server 1 sends each camp a gap of 150 s in another. */
     @Test
-    @ExpectedToFail(
-            value = "a server that receives a gap dials no camp for a lazy link",
-            withExceptions = AssertionError.class)
     void campsPassAWithholdingParentWhileTheyReceiveGaps() {
         TreeFixture attacked = new TreeFixture("Hhhhhhhhxy")
                 .addLink("hx", 256_000, 600)

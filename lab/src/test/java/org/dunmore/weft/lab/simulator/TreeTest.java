@@ -220,6 +220,61 @@ class TreeTest {
         assertThat(fixture.getParents(roomId)).containsEntry(2, 1);
     }
 
+    @Test
+    void lazyLinkWaitsForTheGapOfAnotherRoomForFortySeconds() {
+        TreeFixture fixture =
+                new TreeFixture("aaaaaabbbbbb").addLink("ab", 1_000_000, 600).startServers();
+        Simulation simulation = fixture.simulation;
+        RoomId quietRoomId = fixture.createRankedRoom(4, 5, 11);
+        RoomId gapRoomId = fixture.createRankedRoom(3, 11);
+        // A server that receives no gap would dial the same pair for an audit.
+        RoomId reverseRoomId = fixture.createRankedRoom(5, 10);
+        fixture.cutSites("a", "b");
+        for (int batch = 0; batch < 200; batch++) {
+            simulation.awaitResult(simulation.getUser(3).sendMessages(gapRoomId, 50, 1000));
+            simulation.awaitResult(simulation.getUser(10).sendMessages(reverseRoomId, 50, 1000));
+        }
+        simulation.runFor(120_000);
+        Set<Integer> linkedIndexes = new HashSet<>();
+        simulation.addFrameListener((source, target, frame) -> {
+            if (source.getIndex() == 11
+                    && MessageCodec.decode(frame) instanceof Message.Link link
+                    && link.roomId().equals(quietRoomId)) {
+                linkedIndexes.add(target.getIndex());
+            }
+        });
+        long healMillis = simulation.getNowMillis();
+
+        fixture.network.healNetwork();
+        simulation.runUntil(() -> linkedIndexes.size() == 2, 48_000, () -> "no lazy link");
+
+        assertThat(simulation.getNowMillis() - healMillis).isGreaterThan(40_000);
+        assertThat(simulation.hasConverged(gapRoomId, simulation.selectServers(3, 11)))
+                .isFalse();
+    }
+
+    /** The nearest site answers first after the outage, and the quiet room has measured nothing itself. */
+    @Test
+    void otherRoomAvoidsASaturatedLinkAfterALongOutage() {
+        TreeFixture fixture = createTriangle(200_000);
+        RoomId busyRoomId = fixture.createRankedRoom(0, 1, 2);
+        RoomId quietRoomId = fixture.createRankedRoom(0, 1, 2);
+        for (int count = 0; count < 400; count++) {
+            var _ = fixture.simulation.getUser(2).sendMessages(busyRoomId, 1, 2000);
+            fixture.simulation.runFor(50);
+        }
+        fixture.simulation.runFor(30_000);
+        fixture.cutSites("ab", "c");
+        fixture.simulation.runFor(600_000);
+
+        fixture.network.healNetwork();
+        fixture.exchangeMessages(quietRoomId, 0, 1, 2);
+        assertThat(fixture.getParents(quietRoomId)).containsEntry(2, 1);
+
+        fixture.simulation.runFor(180_000);
+        assertThat(fixture.getParents(quietRoomId)).containsEntry(2, 0);
+    }
+
     /** The hostile server is the top of the side with the root, or of the other. Sites of 24 have little budget a server. */
     @ParameterizedTest
     @ValueSource(strings = {"Aab", "aBb", "AAab"})
