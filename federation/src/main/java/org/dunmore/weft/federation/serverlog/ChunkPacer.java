@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.serverlog;
 
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
@@ -16,6 +17,9 @@ final class ChunkPacer {
 
     /** The minimum share of chunks that a replica at this site holds, so that no peer can stop them with an endless gap. */
     private static final long COPIED_INTERVAL_MILLIS = 300_000;
+
+    /** For this long after a heal, a queue on the link counts as a gap. Later it may be permanent. */
+    private static final long FOREIGN_GAP_MILLIS = 600_000;
 
     // Chunks that have no such copy use the link for a fifth of the time. Without a gap, all use it for half of the
     // time.
@@ -40,11 +44,24 @@ final class ChunkPacer {
         yieldEndMillis = scheduler.getNow() + GAP_PAUSE_MILLIS;
     }
 
+    /** Returns whether the gap of another server of this site may be using the link. It pings ahead of the next write. */
+    private boolean checkForeignGap() {
+        Connection connection = peer.getConnection();
+        if (connection == null || scheduler.getNow() - peer.getRecoveredMillis() > FOREIGN_GAP_MILLIS) {
+            return false;
+        }
+        connection.measureQueueDelay();
+        return peer.isPathSaturated();
+    }
+
     /** Returns the earliest time for chunks that are waiting. {@code hasSiteCopy} says that a replica at this site takes them. */
     long computeAvailableMillis(boolean hasSiteCopy) {
         waitStartMillis = Math.min(waitStartMillis, scheduler.getNow());
         if (!peer.isShared()) {
             return refusalEndMillis;
+        }
+        if (checkForeignGap()) {
+            recordGap();
         }
         long endMillis = Math.max(yieldEndMillis, peer.getRecoveredMillis() + GAP_DISCOVERY_MILLIS);
         long shareMillis = hasSiteCopy ? waitStartMillis + COPIED_INTERVAL_MILLIS : getPauseEndMillis(PAUSE_FACTOR);

@@ -36,6 +36,22 @@ class LogDuringHealTest {
     }
 
     @Test
+    void uploadsYieldToTheGapOfAnotherServerOfTheSite() {
+        startSplit(4);
+        simulation.getNetwork().healNetwork();
+        RoomId roomId = simulation.createRoom(simulation.selectServers(5, 0));
+        simulation.getNetwork().cutGroups(otherSite, simulation.selectServers(4, 5, 6));
+        EventId lastId = simulation.awaitResult(simulation.getUser(5).sendMessages(roomId, 30_000, 200));
+        appendUploads(60);
+
+        simulation.getNetwork().healNetwork();
+        simulation.runUntil(() -> simulation.getServer(0).hasEvent(roomId, lastId), 280_000, () -> "no heal");
+
+        assertThat(countOffSiteBytes() / CHUNK_BYTES).isLessThan(10);
+        owner.awaitReplication(600_000);
+    }
+
+    @Test
     void uploadsReachTheOwnSiteAtOnceAndTheOtherSiteAfterTheGap() {
         RoomId roomId = startSplit(2);
         EventId lastId = startInboundGap(roomId);
