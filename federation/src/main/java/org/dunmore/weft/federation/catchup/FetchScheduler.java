@@ -105,7 +105,7 @@ public final class FetchScheduler {
             FetchReason reason = isInBackoff(candidate, now)
                     ? null
                     : findReason(candidate, lastBusyMillis, lastSpuriousFetchMillis, now);
-            if (reason == FetchReason.UNUSED_LINK || (reason != null && !awaitsLastFetch(candidate.source, now))) {
+            if (reason == FetchReason.UNUSED_LINK || (reason != null && !awaitsLastFetch(candidate, now))) {
                 candidate.source.startFetch(reason, now);
                 lastStartedSource = candidate.source;
                 if (reason == FetchReason.SLOW_SOURCE
@@ -127,15 +127,21 @@ public final class FetchScheduler {
     }
 
     /** A fetch has a period for its first pack, or longer while that arrives. But it delays no source with fewer failures. */
-    private boolean awaitsLastFetch(FetchSource source, long now) {
+    private boolean awaitsLastFetch(Candidate candidate, long now) {
+        FetchSource source = candidate.source;
         FetchSource last = lastStartedSource;
         if (last == null || !last.isUnconfirmed() || last.getFailureCount() > source.getFailureCount()) {
             return false;
         }
         Peer peer = source.getPeer();
-        boolean usesLink =
-                last.isReceiving(now) && last.getPeer().getSite().equals(peer.getSite()) && !source.hasTarget();
-        return now - last.getStartMillis() < (usesLink ? FetchPolicy.MAX_WAIT_MILLIS / 2 : peer.getPeriodMillis());
+        boolean usesLink = last.isReceiving(now) && last.getPeer().getSite().equals(peer.getSite());
+        long waitMillis = now - last.getStartMillis();
+        if (usesLink && candidate.onCampLink && source.checkLinkBusy(now)) {
+            // All candidates are due together, and each further copy would slow those that have begun.
+            return waitMillis < FetchPolicy.MAX_BUSY_WAIT_MILLIS;
+        }
+        return waitMillis
+                < (usesLink && !source.hasTarget() ? FetchPolicy.MAX_WAIT_MILLIS / 2 : peer.getPeriodMillis());
     }
 
     private @Nullable FetchReason findReason(
