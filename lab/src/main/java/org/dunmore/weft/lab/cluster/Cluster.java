@@ -147,6 +147,11 @@ public final class Cluster implements AutoCloseable {
         startServers(seedsFirst);
     }
 
+    /** Applies or lifts {@link ClusterSpec#diskSpeeds}. A new cluster's disks have their full speed. */
+    public void throttleDisks(boolean isThrottled) {
+        files.throttleDisks(isThrottled);
+    }
+
     /** Lets the cluster outlive this process. */
     synchronized void detachCluster() {
         owned = false;
@@ -490,9 +495,12 @@ public final class Cluster implements AutoCloseable {
                 return;
             }
             closed = true;
+            throttleDisks(false);
             signalServers(state.processes.keySet(), "KILL", process -> !process.checkRunning());
-            for (int index : filterLocal(state.spec.powerLossServers)) {
-                files.getLoopDisk(index).unmountFileSystem();
+            for (int index : state.spec.listLocalIndexes()) {
+                if (files.hasLoopDisk(index)) {
+                    files.getLoopDisk(index).unmountFileSystem();
+                }
             }
             network.destroyNetwork();
             Files.deleteIfExists(directory.resolve(ClusterState.FILE_NAME));

@@ -52,6 +52,9 @@ public final class ClusterSpec {
     /** The servers that can lose power. Each gets a file system of its own. */
     public Set<Integer> powerLossServers = Set.of();
 
+    /** The speed of each server that has a slow disk, by server index. Such a server cannot lose power. */
+    public Map<Integer, DiskSpeed> diskSpeeds = Map.of();
+
     /** Whether each server process is pinned to one core, round robin over the cores of its host. */
     public boolean pinToOneCore;
 

@@ -23,6 +23,21 @@ record LoopDisk(Path imageFile, Path mountDirectory) {
         mountFileSystem();
     }
 
+    /** Like {@link #createFileSystem}, on a device whose speed the result sets. This process must outlive the mount. */
+    ThrottledImage createThrottledFileSystem() throws IOException {
+        Files.createDirectories(mountDirectory);
+        // The kernel would otherwise initialize these parts during the run.
+        Commands.runCommand(
+                "mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", imageFile.toString(), SIZE);
+        ThrottledImage image = new ThrottledImage(imageFile, getThrottledFile());
+        new LoopDisk(getThrottledFile(), mountDirectory).mountFileSystem();
+        return image;
+    }
+
+    private Path getThrottledFile() {
+        return imageFile.resolveSibling(imageFile.getFileName() + ".throttled");
+    }
+
     /** Fails all further I/O, without writing dirty pages or committing the journal. */
     void shutDownFileSystem() throws IOException {
         int result;
@@ -58,5 +73,11 @@ record LoopDisk(Path imageFile, Path mountDirectory) {
     /** Does nothing unless the file system is mounted. */
     void unmountFileSystem() throws IOException {
         Commands.runCommand("sh", "-c", "! mountpoint -q \"$0\" || umount \"$0\"", mountDirectory.toString());
+        // Its server may have ended, and then a test of the mount point fails.
+        Commands.runCommand(
+                "sh",
+                "-c",
+                "! grep -qF \" $0 \" /proc/mounts || umount --lazy \"$0\"",
+                getThrottledFile().toString());
     }
 }

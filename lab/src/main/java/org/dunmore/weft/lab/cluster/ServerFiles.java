@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
@@ -28,6 +30,7 @@ final class ServerFiles {
 
     private final Path directory;
     private final ClusterSpec spec;
+    private final Map<Integer, ThrottledImage> throttledImages = new ConcurrentHashMap<>();
     private final Network network;
 
     ServerFiles(Path directory, ClusterSpec spec, Network network) {
@@ -53,8 +56,16 @@ final class ServerFiles {
     }
 
     Path getDataDirectory(int index) {
-        return (spec.powerLossServers.contains(index) ? getLoopDisk(index).mountDirectory() : getServerDirectory(index))
-                .resolve("data");
+        return (hasLoopDisk(index) ? getLoopDisk(index).mountDirectory() : getServerDirectory(index)).resolve("data");
+    }
+
+    boolean hasLoopDisk(int index) {
+        return spec.powerLossServers.contains(index) || spec.diskSpeeds.containsKey(index);
+    }
+
+    /** Applies or lifts {@link ClusterSpec#diskSpeeds}. */
+    void throttleDisks(boolean isThrottled) {
+        throttledImages.forEach((index, image) -> image.setSpeed(isThrottled ? spec.diskSpeeds.get(index) : null));
     }
 
     LoopDisk getLoopDisk(int index) {
@@ -84,6 +95,8 @@ final class ServerFiles {
             Path serverDirectory = Files.createDirectories(getServerDirectory(index));
             if (spec.powerLossServers.contains(index)) {
                 getLoopDisk(index).createFileSystem();
+            } else if (hasLoopDisk(index)) {
+                throttledImages.put(index, getLoopDisk(index).createThrottledFileSystem());
             }
             ServerEndpoint endpoint = buildEndpoint(index);
             SigningKey key = SigningKey.fromSeed(deriveSecret("server key " + index));

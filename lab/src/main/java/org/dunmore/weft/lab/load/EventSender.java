@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.lab.matrix.HttpStatusException;
@@ -55,6 +56,7 @@ public final class EventSender {
     private final SyncClients syncClients;
     private final AtomicLong transactionCount = new AtomicLong();
     private final Map<String, Long> outcomeCounts = new ConcurrentHashMap<>();
+    private BiConsumer<Request, String> confirmationListener = (_, _) -> {};
 
     public EventSender(
             Accounts accounts,
@@ -73,6 +75,11 @@ public final class EventSender {
         this.ledger = ledger;
         this.latencies = latencies;
         this.gapMeter = gapMeter;
+    }
+
+    /** Call it before the first send. {@code listener} gets each confirmed request with its event ID. */
+    void setConfirmationListener(BiConsumer<Request, String> listener) {
+        confirmationListener = listener;
     }
 
     /** Returns counts under keys such as {@code fill_confirmed}. */
@@ -142,6 +149,7 @@ public final class EventSender {
                 latencies.recordLatency(
                         LatencyRecorder.Metric.CONFIRM, server, server, request.scheduledMicros, nowMicros);
             }
+            confirmationListener.accept(request, eventId);
             recordOutcome(Outcome.CONFIRMED, "event_id", eventId);
         }
 

@@ -25,7 +25,7 @@ public final class SyncClients implements AutoCloseable {
     /** One honest server in this many also has a client with a partial view. */
     private static final int PARTIAL_VIEW_SERVER_INTERVAL = 8;
 
-    private static final String PARTIAL_VIEW_FILTER =
+    static final String PARTIAL_VIEW_FILTER =
             "{\"room\":{\"timeline\":{\"limit\":20},\"state\":{\"lazy_load_members\":true}}}";
 
     /** The delay between two requests of such a client, during which it falls behind. */

@@ -8,7 +8,27 @@ public record Traffic(
         int p99BodyBytes,
         Text text,
         double stateChangePercent,
-        double retractionPercent) {
+        double retractionPercent,
+        MessageMix.Shares mix) {
+    public Traffic(
+            double roomZipf,
+            double senderZipf,
+            int medianBodyBytes,
+            int p99BodyBytes,
+            Text text,
+            double stateChangePercent,
+            double retractionPercent) {
+        this(
+                roomZipf,
+                senderZipf,
+                medianBodyBytes,
+                p99BodyBytes,
+                text,
+                stateChangePercent,
+                retractionPercent,
+                MessageMix.Shares.NONE);
+    }
+
     public enum Text {
         ENGLISH,
         MULTILINGUAL,

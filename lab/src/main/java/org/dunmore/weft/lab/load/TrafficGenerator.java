@@ -36,6 +36,7 @@ public final class TrafficGenerator {
     private final TextGenerator text;
     private final EventSender sender;
     private final Moderation moderation;
+    private final MessageMix mix;
     private final GapMeter gapMeter;
     private final RunClock clock;
     private final SplittableRandom seeds;
@@ -60,6 +61,8 @@ public final class TrafficGenerator {
         this.clock = clock;
         seeds = new SplittableRandom(seed).split();
         text = new TextGenerator(traffic);
+        mix = new MessageMix(traffic.mix(), accounts);
+        sender.setConfirmationListener(mix::recordConfirmation);
         moderation = new Moderation(accounts, sender, text, clock, retractions);
     }
 
@@ -175,13 +178,14 @@ public final class TrafficGenerator {
             }
             ObjectNode content = createContent(room.room, user, scheduledMicros, bodyRandom);
             String type = traffic.text() == Traffic.Text.MEGOLM ? EventTypes.ENCRYPTED : EventTypes.MESSAGE;
-            IntFunction<CompletableFuture<EventSender.Outcome>> sendAs = member -> sender.sendEvent(
-                    new EventSender.Request(source, room.room.index(), member, type, null, content, scheduledMicros));
+            IntFunction<EventSender.Request> createRequest = member ->
+                    new EventSender.Request(source, room.room.index(), member, type, null, content, scheduledMicros);
             permits.acquireUninterruptibly();
             // The observer sends the message of a removed user, so that moderation does not lower the rate.
-            trackSend(sendAs.apply(user)
-                    .thenCompose(outcome -> needsResend(outcome) && user != server
-                            ? sendAs.apply(server)
+            EventSender.Request request = mix.drawRequest(createRequest.apply(user), bodyRandom);
+            trackSend(sender.sendEvent(request)
+                    .thenCompose(outcome -> needsResend(outcome) && request.user() != server
+                            ? sender.sendEvent(createRequest.apply(server))
                             : CompletableFuture.completedFuture(outcome))
                     .thenAccept(outcome -> {
                         if (source == EventSender.Source.FILL && outcome != EventSender.Outcome.CONFIRMED) {

@@ -125,6 +125,14 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
         return endpoint.sendRequest(HttpMethod.GET, PREFIX + "/sync" + query, accessToken, NO_BODY, reader);
     }
 
+    /** Adds a push rule that notifies the user of each message with {@code keyword}. */
+    public CompletableFuture<byte[]> addKeyword(String keyword) {
+        ObjectNode rule = createObject().put("pattern", keyword);
+        rule.putArray("actions").add("notify").addObject().put("set_tweak", "highlight");
+        return endpoint.sendRequest(
+                HttpMethod.PUT, PREFIX + "/pushrules/global/content/keyword", accessToken, encodeJson(rule));
+    }
+
     /** Uploads {@code content} and returns its {@code mxc} URI. */
     public CompletableFuture<String> uploadFile(byte[] content) {
         return endpoint.sendRequest(HttpMethod.POST, "/_matrix/media/v3/upload", accessToken, content)

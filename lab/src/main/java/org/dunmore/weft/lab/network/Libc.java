@@ -19,6 +19,9 @@ public final class Libc {
             "ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2));
     public static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
+    public static final MethodHandle MOUNT =
+            linkFunction("mount", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS));
+
     private Libc() {}
 
     private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {

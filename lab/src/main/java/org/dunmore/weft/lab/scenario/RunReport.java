@@ -26,6 +26,7 @@ final class RunReport {
 
     private final RunContext context;
     private final List<AwaitReport> awaits = new ArrayList<>();
+    private final List<JsonNode> partialViews = new ArrayList<>();
     private final List<JsonNode> deliveries = new ArrayList<>();
     private final List<JsonNode> idleWaits = new ArrayList<>();
     private final List<JsonNode> violations = new ArrayList<>();
@@ -42,6 +43,17 @@ final class RunReport {
 
     void addAwait(AwaitReport await) {
         awaits.add(await);
+    }
+
+    void addPartialViews(PartialViewReport views) {
+        if (!views.results().isEmpty()) {
+            ObjectNode json = views.formatJson();
+            partialViews.add(json);
+            addViolations("timeout", views.describeTimeouts());
+            context.printProgress(
+                    "%d clients with a partial view showed the newest messages at most %s s after their servers"
+                            .formatted(views.results().size(), json.get("max_seconds_after_server")));
+        }
     }
 
     void addDelivery(JsonNode figures) {
@@ -110,6 +122,7 @@ final class RunReport {
                                         .orElseThrow()
                                 / 1e3);
         json.putArray("idle_waits").addAll(idleWaits);
+        json.putArray("partial_views").addAll(partialViews);
         json.putArray("deliveries").addAll(deliveries);
         json.putArray("awaits").addAll(awaitReports);
         return json;

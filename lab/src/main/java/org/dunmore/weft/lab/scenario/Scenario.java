@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
+import org.dunmore.weft.lab.load.PartialViewClients;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.Traffic;
 import org.dunmore.weft.lab.network.Flow;
@@ -26,6 +27,7 @@ record Scenario(
         List<Link> links,
         Population population,
         Traffic traffic,
+        List<PartialViewClients.Group> clients,
         List<Step> steps) {
     Set<String> findFilledClasses() {
         return steps.stream()

@@ -18,7 +18,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
+import org.dunmore.weft.lab.cluster.DiskSpeed;
 import org.dunmore.weft.lab.hostile.Behavior;
+import org.dunmore.weft.lab.load.MessageMix;
+import org.dunmore.weft.lab.load.PartialViewClients;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.RoomClass;
 import org.dunmore.weft.lab.load.TextGenerator;
@@ -80,6 +83,8 @@ final class ScenarioParser {
                         "uplinks",
                         "rooms",
                         "traffic",
+                        "clients",
+                        "disks",
                         "hostile",
                         "clock_skew_s",
                         "steps");
@@ -112,6 +117,7 @@ final class ScenarioParser {
         String name = root.getField("name").getString();
         int userCount = root.getField("users").getInt(serverCount, MAX_COUNT);
         readCluster();
+        readDisks();
         readRoomClasses(userCount);
         Traffic traffic = readTraffic();
         List<Step> steps = root.getField("steps").listElements(1, MAX_COUNT).stream()
@@ -124,7 +130,33 @@ final class ScenarioParser {
                 cluster.hostileBehaviors.keySet(),
                 List.copyOf(roomClasses.values()),
                 traffic.roomZipf());
-        return new Scenario(root.node(), name, cluster, cluster.links, population, traffic, steps);
+        return new Scenario(root.node(), name, cluster, cluster.links, population, traffic, readClients(), steps);
+    }
+
+    private List<PartialViewClients.Group> readClients() {
+        Set<Integer> assignedServers = new HashSet<>();
+        return root.getField("clients").listElements(0, MAX_COUNT).stream()
+                .map(group -> new PartialViewClients.Group(
+                        readDisjoint(
+                                group.checkFields("servers", "count", "keywords")
+                                        .getField("servers"),
+                                assignedServers),
+                        group.getField("count").getInt(1, MAX_COUNT),
+                        group.getField("keywords").getBoolean(false)))
+                .toList();
+    }
+
+    private void readDisks() {
+        Set<Integer> assignedServers = new HashSet<>();
+        cluster.diskSpeeds = new TreeMap<>();
+        for (JsonField disk : root.getField("disks").listElements(0, MAX_COUNT)) {
+            disk.checkFields("servers", "flush_ms", "write_mb_s");
+            DiskSpeed speed = new DiskSpeed(
+                    disk.getField("flush_ms").getDouble(0, 10_000),
+                    disk.getField("write_mb_s").getDouble(0.01, MAX_RATE));
+            readDisjoint(disk.getField("servers"), assignedServers)
+                    .forEach(server -> cluster.diskSpeeds.put(server, speed));
+        }
     }
 
     private void readCluster() {
@@ -260,7 +292,13 @@ final class ScenarioParser {
     private Traffic readTraffic() {
         JsonField traffic = root.getField("traffic")
                 .checkFields(
-                        "room_zipf", "sender_zipf", "body_bytes", "text", "state_change_percent", "retraction_percent");
+                        "room_zipf",
+                        "sender_zipf",
+                        "body_bytes",
+                        "text",
+                        "state_change_percent",
+                        "retraction_percent",
+                        "mix_percent");
         JsonField bodyBytes = traffic.getField("body_bytes").checkFields("median", "p99");
         int median = bodyBytes.getField("median").getInt(1, TextGenerator.MAX_BODY_BYTES);
         String text = traffic.getField("text").getChoice(listNames(Traffic.Text.values()));
@@ -271,7 +309,29 @@ final class ScenarioParser {
                 bodyBytes.getField("p99").getInt(median, TextGenerator.MAX_BODY_BYTES),
                 Traffic.Text.valueOf(text.toUpperCase(Locale.ROOT)),
                 traffic.getField("state_change_percent").getDouble(0, 100),
-                traffic.getField("retraction_percent").getDouble(0, 100, 0));
+                traffic.getField("retraction_percent").getDouble(0, 100, 0),
+                readMix(traffic));
+    }
+
+    private static MessageMix.Shares readMix(JsonField traffic) {
+        JsonField mix = traffic.getField("mix_percent");
+        if (!mix.isPresent()) {
+            return MessageMix.Shares.NONE;
+        }
+        mix.checkFields("reactions", "thread_replies", "mentions", "edits");
+        MessageMix.Shares shares = new MessageMix.Shares(
+                mix.getField("reactions").getDouble(0, 100, 0),
+                mix.getField("thread_replies").getDouble(0, 100, 0),
+                mix.getField("mentions").getDouble(0, 100, 0),
+                mix.getField("edits").getDouble(0, 100, 0));
+        if (shares.sumPercentages() > 100) {
+            throw mix.createError("percentages with a sum of at most 100");
+        }
+        if (traffic.getField("text").getString().equals("megolm")
+                || traffic.getField("retraction_percent").getDouble(0, 100, 0) > 0) {
+            throw mix.createError("no value beside the text 'megolm' or a 'retraction_percent'");
+        }
+        return shares;
     }
 
     private Step readStep(JsonField step) {
@@ -371,6 +431,9 @@ final class ScenarioParser {
         }
         boolean losesPower = step.getField("power_loss").getBoolean(false);
         if (losesPower) {
+            if (!Collections.disjoint(servers, cluster.diskSpeeds.keySet())) {
+                throw step.getField("servers").createError("servers without an entry in 'disks'");
+            }
             cluster.powerLossServers.addAll(servers);
         }
         return new Step.ServerFault(action, servers, losesPower);

@@ -20,6 +20,7 @@ import org.dunmore.weft.lab.load.EventSender;
 import org.dunmore.weft.lab.load.EventTable;
 import org.dunmore.weft.lab.load.GapMeter;
 import org.dunmore.weft.lab.load.LatencyRecorder;
+import org.dunmore.weft.lab.load.PartialViewClients;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.RecordFile;
 import org.dunmore.weft.lab.load.Retractions;
@@ -92,12 +93,16 @@ final class ScenarioRun {
             TrafficGenerator traffic = new TrafficGenerator(
                     scenario.cluster().seed, scenario.traffic(), accounts, sender, gapMeter, clock, retractions);
             PendingAttachments attachments = new PendingAttachments(context, new Attachments(accounts, sender, clock));
+            PartialViewClients partialViews = new PartialViewClients(accounts, clock);
             executor = new StepExecutor(
                     context,
-                    new StepExecutor.Clients(traffic, syncClients, ledger, latencies, gapMeter, attachments),
+                    new StepExecutor.Clients(
+                            traffic, syncClients, partialViews, ledger, latencies, gapMeter, attachments),
                     report);
-            try (syncClients) {
+            try (syncClients;
+                    partialViews) {
                 syncClients.startClients(options.syncClientsPerServer);
+                partialViews.startClients(scenario.clients());
                 if (options.attachmentBytes > 0) {
                     attachments.sendFiles(options.attachmentBytes);
                 }

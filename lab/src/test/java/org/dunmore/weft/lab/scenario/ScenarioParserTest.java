@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.dunmore.weft.lab.cluster.DiskSpeed;
+import org.dunmore.weft.lab.load.MessageMix;
+import org.dunmore.weft.lab.load.PartialViewClients;
 import org.dunmore.weft.lab.network.Link;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,7 +25,9 @@ class ScenarioParserTest {
              "links": [{"between": ["a", "b"], "rtt_ms": 600, "mbit_s": 2, "loss_percent": 0.1}],
              "rooms": [{"name": "r", "count": 2, "servers": [2, 4], "users": 10, "weight": 1}],
              "traffic": {"room_zipf": 1, "sender_zipf": 1.1, "body_bytes": {"median": 55, "p99": 450},
-                         "text": "random", "state_change_percent": 2},
+                         "text": "random", "state_change_percent": 2, "mix_percent": {"reactions": 20, "edits": 5}},
+             "clients": [{"servers": "0-1", "count": 3, "keywords": true}],
+             "disks": [{"servers": "0", "flush_ms": 22, "write_mb_s": 3}],
              "hostile": [{"server": 1, "behavior": "forge"}], "clock_skew_s": {"2": -60},
              "steps": [{"do": "cut", "groups": ["0", "1,3"], "one_way": true}, {"do": "block", "pairs": [["0", "2-3"]]},
                        {"do": "fill", "room": "r", "servers": "0", "events": 5}, {"do": "heal"},
@@ -40,6 +45,9 @@ class ScenarioParserTest {
                         new Step.ServerFault(Step.Action.KILL, Set.of(2), true),
                         new Step.ServerFault(Step.Action.WIPE_DISK, Set.of(2), false));
         assertThat(scenario.cluster().powerLossServers).containsExactly(2);
+        assertThat(scenario.traffic().mix()).isEqualTo(new MessageMix.Shares(20, 0, 0, 5));
+        assertThat(scenario.clients()).containsExactly(new PartialViewClients.Group(Set.of(0, 1), 3, true));
+        assertThat(scenario.cluster().diskSpeeds).isEqualTo(Map.of(0, new DiskSpeed(22, 3)));
         assertThat(scenario.cluster().labelSites).isTrue();
         assertThat(scenario.cluster().clockSkewSeconds).isEqualTo(Map.of(2, -60L));
         assertThat(scenario.cluster().links).containsExactly(new Link("a", "b", 600, 2, 0.1));
@@ -56,6 +64,10 @@ class ScenarioParserTest {
             ["a", "b"]       | ["a", "c"]          | field 'links[0].between[1]'
             "p99": 450       | "p99": 5            | field 'traffic.body_bytes.p99'
             "random"         | "klingon"           | field 'traffic.text'
+            "edits": 5       | "edits": 85         | field 'traffic.mix_percent'
+            "random"         | "megolm"            | field 'traffic.mix_percent'
+            "count": 3       | "count": 0          | field 'clients[0].count'
+            "0", "flush_ms"  | "2", "flush_ms"     | field 'steps[4].servers'
             "forge"          | "lie"               | field 'hostile[0].behavior'
             "2": -60         | "4": -60            | field 'clock_skew_s'
             "1,3"            | "0,3"               | field 'steps[0].groups[1]'
