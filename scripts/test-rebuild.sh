@@ -138,7 +138,7 @@ for free_kib in 0 300 600 950 1000 1200; do
   start_rebuild $free_kib
   if ((free_kib > 600)) && is_room_awaiting_import && ! grep -q 'No space left' server.log; then
     echo "The import of the events waits for space."
-    grep -q 'MiB free; refusing messages' server.log || fail_test "server.log does not report the lack of space"
+    grep -q 'is short of space; refusing messages' server.log || fail_test "server.log does not report the lack of space"
     truncate -s 0 disk/filler
     wait_until serves_all_messages 2>/dev/null
   else

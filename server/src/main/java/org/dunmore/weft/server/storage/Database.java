@@ -510,12 +510,16 @@ public final class Database implements AutoCloseable {
     }
 
     /** Writes those of {@code writes} again that no commit has superseded, which moves their values to new files. */
-    synchronized void rewriteCurrentValues(List<Write> writes) {
-        writeBatch(
-                writes.stream()
-                        .filter(write -> Arrays.equals(write.value(), get(write.key())))
-                        .toList(),
-                false);
+    void rewriteCurrentValues(List<Write> writes) {
+        Writeback.yieldToCommits();
+        synchronized (this) {
+            // Without a sync, the next confirmation would wait for all batches since the last one.
+            writeBatch(
+                    writes.stream()
+                            .filter(write -> Arrays.equals(write.value(), get(write.key())))
+                            .toList(),
+                    mirrored);
+        }
     }
 
     /** Flushes the write-ahead log, and deletes the value files with {@code numbers}, which must hold no current value. */
@@ -536,7 +540,7 @@ public final class Database implements AutoCloseable {
             }
         }
         // Commits go on during this wait. A flush that waits would start a log file without the lock.
-        while (rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0) {
+        while (isFlushing()) {
             checkPurgeConditions();
             if (rocks.getLongProperty(BACKGROUND_ERRORS) > errorCount) {
                 throw new IOException("a flush has failed");
@@ -707,6 +711,14 @@ public final class Database implements AutoCloseable {
         rocks.syncWal();
         if (ring != null) {
             ring.recordLogSync();
+        }
+    }
+
+    boolean isFlushing() {
+        try {
+            return rocks.getLongProperty("rocksdb.num-immutable-mem-table") > 0;
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot read " + directory, e);
         }
     }
 

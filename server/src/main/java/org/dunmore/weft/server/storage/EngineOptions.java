@@ -106,8 +106,6 @@ final class EngineOptions implements AutoCloseable {
                 .setMinBlobSize(MIN_BLOB_BYTES)
                 .setBlobFileSize(BLOB_FILE_BYTES)
                 .setAllowFAllocate(false)
-                .setBytesPerSync(Writeback.SLICE_BYTES)
-                .setStrictBytesPerSync(true)
                 .setMaxOpenFiles(MAX_OPEN_FILES)
                 .setTableCacheNumshardbits(0)
                 .setMaxFileOpeningThreads(1)

@@ -36,6 +36,7 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     /** With this much waiting behind a running commit, the event loop blocks until the disk has taken that commit. */
     private static final int MAX_PENDING_BYTES = 4 << 20;
 
+    private static final int FLUSH_POLL_MILLIS = 10;
     private static final long SLOW_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final CompletableFuture<Void> DURABLE = CompletableFuture.completedFuture(null);
@@ -58,7 +59,11 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     private @Nullable Commit runningCommit;
     private boolean checkScheduled;
     private boolean tickScheduled;
-    private boolean isDiskSlow;
+    private boolean isFlushPollScheduled;
+
+    /** Whether the last large commit was slow. Before the first, the disk may be. */
+    private boolean isDiskSlow = true;
+
     private SpaceLevel spaceLevel;
     private @Nullable RuntimeException failure;
 
@@ -129,7 +134,21 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
 
     /** Returns whether bulk writers should wait for {@link Listener#onBacklogReduced}. On a fast disk, one batch may wait for another. */
     public boolean hasBacklog() {
-        return pendingBytes >= EAGER_BATCH_BYTES || (isDiskSlow && runningCommit != null && runningCommit.isLarge());
+        return pendingBytes >= EAGER_BATCH_BYTES
+                || (isDiskSlow && ((runningCommit != null && runningCommit.isLarge()) || awaitsFlush()));
+    }
+
+    /** A flush takes half of the disk's bandwidth, and so would double the time of a large commit. */
+    private boolean awaitsFlush() {
+        if (!isFlushPollScheduled && !eventLoop.isShuttingDown() && database.isFlushing()) {
+            isFlushPollScheduled = true;
+            Runnable poll = () -> {
+                isFlushPollScheduled = false;
+                listener.onBacklogReduced();
+            };
+            var _ = eventLoop.schedule(poll, FLUSH_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        return isFlushPollScheduled;
     }
 
     @Override
@@ -222,12 +241,10 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
             return;
         }
         List<Write> writes = store.copyWrites();
-        boolean sync = !waiters.isEmpty();
-        Commit commit = new Commit(
-                writes,
-                pendingBytes >= ValueLog.MIN_BATCH_BYTES,
-                sync ? writeCount : durableWriteCount,
-                new CompletableFuture<>());
+        boolean isLarge = pendingBytes >= ValueLog.MIN_BATCH_BYTES;
+        // Otherwise the next confirmation would wait for all large batches since the last one.
+        boolean sync = !waiters.isEmpty() || (isLarge && isDiskSlow);
+        Commit commit = new Commit(writes, isLarge, sync ? writeCount : durableWriteCount, new CompletableFuture<>());
         runningCommit = commit;
         pendingBytes = 0;
         if (commit.isLarge()) {

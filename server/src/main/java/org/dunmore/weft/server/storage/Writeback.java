@@ -56,24 +56,27 @@ public final class Writeback {
      */
     public static void writeSlice(Path path, long sliceIndex) throws IOException {
         yieldToCommits();
+        writeRange(path, sliceIndex * SLICE_BYTES, SLICE_BYTES);
+    }
+
+    /** Like {@link #writeSlice}, but does not wait for commits, which may be waiting for the caller. A {@code byteCount} of 0 reaches the file's end. */
+    static void writeRange(Path path, long offset, long byteCount) throws IOException {
         int result = -1;
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), OPEN_FLAGS);
             if (descriptor >= 0) {
-                result = (int) SYNC_FILE_RANGE.invokeExact(
-                        descriptor, sliceIndex * SLICE_BYTES, (long) SLICE_BYTES, SYNC_FLAGS);
+                result = (int) SYNC_FILE_RANGE.invokeExact(descriptor, offset, byteCount, SYNC_FLAGS);
                 var _ = (int) CLOSE.invokeExact(descriptor);
             }
         } catch (Throwable e) {
             throw new IOException("sync_file_range could not be called for " + path, e);
         }
         if (result != 0) {
-            throw new IOException(
-                    "cannot write " + path + " from offset " + sliceIndex * SLICE_BYTES + " to its device");
+            throw new IOException("cannot write " + path + " from offset " + offset + " to its device");
         }
     }
 
-    private static void yieldToCommits() {
+    static void yieldToCommits() {
         for (int waitMillis = 0; waitMillis < MAX_YIELD_MILLIS && RUNNING_COMMIT_COUNT.get() > 0; waitMillis++) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
