@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.store.Table;
 
 /** The root key's notice that {@code key} may no longer connect. {@link TrustRoot#isValid} checks the signature. */
 public record Revocation(ServerKey key, byte[] signature) {
@@ -11,6 +12,11 @@ public record Revocation(ServerKey key, byte[] signature) {
 
     public static Revocation read(ByteReader reader) {
         return new Revocation(ServerKey.read(reader), reader.readBytes(Ed25519.SIGNATURE_BYTES));
+    }
+
+    /** Returns the key of the row that exists once {@code revokedKey} is revoked. */
+    public static byte[] createStoreKey(ServerKey revokedKey) {
+        return Table.REVOCATIONS.startKey().writeBytes(revokedKey.toBytes()).toByteArray();
     }
 
     public void write(ByteWriter writer) {

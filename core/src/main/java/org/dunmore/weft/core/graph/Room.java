@@ -7,6 +7,7 @@ import java.util.function.IntConsumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.SizedCache;
+import org.dunmore.weft.core.crypto.Revocation;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.ErasureProof;
@@ -86,6 +87,13 @@ public final class Room {
     /** Returns the small integer that stands for this room in keys of this server's store. */
     public int getNumber() {
         return number;
+    }
+
+    /** Servers learn of a revocation at different times, so no verdict or view may depend on this. */
+    public boolean isSignedByRevokedKey(int position) {
+        return store.get(Revocation.createStoreKey(
+                        getOrigin(getEvent(position)).getCertificate().key()))
+                != null;
     }
 
     /** Returns the position of the newest member event of an earlier holder of the account {@code userId}, or -1. */

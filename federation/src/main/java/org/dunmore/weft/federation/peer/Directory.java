@@ -192,7 +192,7 @@ public final class Directory {
     byte[] getInvalidatingRecord(ServerCertificate certificate) {
         return requireNonNull(
                 revokedKeys.contains(certificate.key())
-                        ? context.store().get(createRevocationKey(certificate.key()))
+                        ? context.store().get(Revocation.createStoreKey(certificate.key()))
                         : records.get(requireNonNull(descriptorEntries.get(certificate.name())).hash));
     }
 
@@ -456,15 +456,11 @@ public final class Directory {
 
     private void addRevocation(Revocation revocation, byte[] record) {
         if (revokedKeys.add(revocation.key())) {
-            context.store().put(createRevocationKey(revocation.key()), record);
+            context.store().put(Revocation.createStoreKey(revocation.key()), record);
             indexRecord(record);
             listener.onKeyRevoked(revocation.key());
             listener.forwardRecord(record);
         }
-    }
-
-    private static byte[] createRevocationKey(ServerKey key) {
-        return Table.REVOCATIONS.startKey().writeBytes(key.toBytes()).toByteArray();
     }
 
     private static byte[] createFirstRecordKey(String name) {

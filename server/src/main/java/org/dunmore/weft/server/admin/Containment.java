@@ -18,6 +18,7 @@ import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.client.room.OperatorRooms;
 import org.dunmore.weft.server.client.room.RoomAccess;
+import org.dunmore.weft.server.client.upgrade.RoomTakeover;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -73,17 +74,20 @@ final class Containment {
         ObjectNode report = JsonFields.createObject();
         ArrayNode entries = report.putArray("rooms");
         return SlicedLoop.runSteps(context, context.rooms().getRooms(), room -> {
-                    if (room.isDeleted() || !room.getServers().isJoined(context.serverName()) || !isAffected(room)) {
+                    if (room.isDeleted() || !isAffected(room)) {
                         return CompletableFuture.completedFuture(null);
                     }
-                    ObjectNode entry =
-                            entries.addObject().put("room_id", room.getId().toString());
+                    ObjectNode entry = JsonFields.createObject();
                     return operator.rooms()
                             .prepareRoom(room.getId())
                             .thenCompose(_ -> containRoom(room, entry))
                             .exceptionallyCompose(failure -> recordFailure(failure, entry))
-                            .thenRun(() -> entry.set(
-                                    "name", operator.describeRoom(room).get("name")));
+                            .thenRun(() -> {
+                                if (isJoined(room) || entry.has("replacement_room") || entry.has("error")) {
+                                    entries.add(entry.setAll(
+                                            operator.describeRoom(room).retain("room_id", "name")));
+                                }
+                            });
                 })
                 .thenApply(_ -> Response.fromJson(
                         report.put("complete", !context.gateway().getRecovery().mayLackRooms())));
@@ -97,9 +101,13 @@ final class Containment {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** A thief can also use an invite, or the rights of a user who has left. */
+    /** With a creator's rights, the thief can have removed all local users. */
     private boolean isAffected(Room room) {
-        return hasRevokedOrigin(room) || room.getServers().isJoined(serverName);
+        return hasRevokedOrigin(room) && (isJoined(room) || RoomTakeover.hasCreatorOn(room, serverName));
+    }
+
+    private boolean isJoined(Room room) {
+        return room.getServers().isJoined(context.serverName());
     }
 
     private boolean hasRevokedOrigin(Room room) {
@@ -113,7 +121,11 @@ final class Containment {
 
     /** A seal hides what has not arrived, so it is set before the redactions and lifted after them. */
     private CompletableFuture<Void> containRoom(Room room, ObjectNode entry) {
-        if (!liftsSeals && context.gateway().isServerRevoked(serverName) && !readSeal(room, Seals.SEALED)) {
+        boolean isRevoked = context.gateway().isServerRevoked(serverName);
+        boolean needsTakeover = isRevoked && RoomTakeover.hasCreatorOn(room, serverName);
+        if (needsTakeover) {
+            entry.put("seal", "impossible");
+        } else if (isRevoked && !readSeal(room, Seals.SEALED)) {
             entry.put("seal", writeSeal(room, true) ? "set" : "forbidden");
         }
         StolenEvents stolenEvents = new StolenEvents(
@@ -130,8 +142,34 @@ final class Containment {
                     if (liftsSeals && readSeal(room, SEAL_MARK)) {
                         entry.put("seal", !entry.has("shown_count") && writeSeal(room, false) ? "lifted" : "forbidden");
                     }
-                    return CompletableFuture.completedFuture(null);
+                    return needsTakeover
+                            ? replaceRoom(room, stolenEvents, entry)
+                            : CompletableFuture.completedFuture(null);
                 });
+    }
+
+    private CompletableFuture<Void> replaceRoom(Room room, StolenEvents stolenEvents, ObjectNode entry) {
+        RoomTakeover takeover =
+                admin.clientApi().getUpgrades().prepareTakeover(room, serverName, stolenEvents::containsPosition);
+        Room existing = takeover.findSuccessor().orElse(null);
+        String creatorId =
+                existing == null ? takeover.findCreator() : existing.getEvent(0).getSender();
+        if (creatorId == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (isDryRun) {
+            entry.put("creator", creatorId)
+                    .put(
+                            "replacement_room",
+                            existing == null ? null : existing.getId().toString());
+            return CompletableFuture.completedFuture(null);
+        }
+        Room successor = existing == null ? takeover.createSuccessor(creatorId) : existing;
+        entry.put("creator", creatorId)
+                .put("replacement_room", successor.getId().toString());
+        return takeover.completeSuccessor(successor)
+                .thenAccept(movesMembers -> entry.put("moves_members", movesMembers)
+                        .putPOJO("aliases", operator.aliases().listAliases(successor.getId())));
     }
 
     private boolean readSeal(Room room, String property) {

@@ -83,9 +83,18 @@ final class ContainCommand implements Callable<Integer> {
             lines.add("Seal " + seal);
         }
         if (room.has("replacement_room")) {
-            lines.add("Replacement: " + room.get("replacement_room").asString("a new room"));
-            room.path("aliases").forEach(alias -> lines.add("New alias: " + alias.asString()));
+            lines.add("Replacement: %s, created by %s%s"
+                    .formatted(
+                            room.get("replacement_room").stringValue("a new room"),
+                            room.get("creator").asString(),
+                            room.path("moves_members").asBoolean(true)
+                                    ? ""
+                                    : ". Its members must accept their invites"));
+            room.path("aliases").forEach(alias -> lines.add("Its alias: " + alias.asString()));
         } else {
+            if (seal.equals("impossible")) {
+                lines.add("No seal can bind its creator, so repeat this command after a heal");
+            }
             room.path("changes").forEach(key -> lines.add("Check the thief's change of " + key.asString()));
         }
         if (room.has("redaction_count")) {
@@ -99,7 +108,7 @@ final class ContainCommand implements Callable<Integer> {
         if (room.has("shown_count")) {
             problems.add("no user of this server may redact, so these events stay: " + room.get("shown_count"));
         }
-        if (room.path("seal").asString("").equals("forbidden") && !room.has("replacement_room")) {
+        if (room.path("seal").asString("").equals("forbidden")) {
             problems.add("no user of this server may change the seal");
         }
         if (room.has("error")) {

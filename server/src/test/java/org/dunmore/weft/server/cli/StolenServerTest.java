@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
@@ -77,10 +78,101 @@ class StolenServerTest extends FederationFixture {
         sendText(alice, roomId, "FAKE order");
         awaitEqualRooms();
         revokeKey("north", "south");
-        federation.addServer("east");
 
         assertThatThrownBy(() -> runOn("south", "contain", "north", "--since", theftTime))
                 .hasMessageContaining("these events stay: 1");
+    }
+
+    /** The thief has changed the settings, banned carol, and admitted and promoted eve. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void roomOfTheStolenServerIsReplacedWithItsStateBeforeTheTheft(boolean thiefRemovesAdministrator) throws Exception {
+        federation.addServer("east");
+        JsonClient carol = federation.registerUser("east", "carol");
+        JsonClient dana = federation.registerUser("east", "dana");
+        JsonClient eve = federation.registerUser("south", "eve");
+        roomId = alice.post(
+                        "/createRoom",
+                        Map.of(
+                                "name",
+                                "Convoys",
+                                "room_alias_name",
+                                "convoys",
+                                "invite",
+                                List.of("@bob:south", "@carol:east", "@dana:east"),
+                                "power_level_content_override",
+                                Map.of("users", Map.of("@bob:south", 100, "@dana:east", 50))))
+                .path("room_id")
+                .asString();
+        String path = "/rooms/" + roomId;
+        for (JsonClient member : List.of(bob, carol, dana)) {
+            TrainingRun.joinRoom(member, roomId, "north");
+        }
+        waitUntil(() -> runOn("north", "room", "members", roomId).lines().count() == 4);
+        Instant theftTime = getNextMillisecond();
+        alice.sendRequest("PUT", path + "/state/m.room.name", Map.of("name", "FAKE name"));
+        alice.post(path + "/ban", Map.of("user_id", "@carol:east"));
+        runOn("north", "room", "make-admin", roomId, "@eve:south");
+        waitUntil(() -> eve.post(path + "/join", Map.of()).has("room_id"));
+        alice.sendRequest("PUT", path + "/state/m.room.join_rules", Map.of("join_rule", "public"));
+        if (thiefRemovesAdministrator) {
+            alice.post(path + "/ban", Map.of("user_id", "@bob:south"));
+        }
+        awaitEqualRooms();
+        waitUntil(() -> getSummary("east").equals(getSummary("south")));
+        federation.stopServer("north");
+        revokeKey("north", "south");
+        waitUntil(() -> federation
+                .createAdminClient("east")
+                .post(
+                        "/containments",
+                        Map.of("server_name", "north", "since_ts", theftTime.toEpochMilli(), "dry_run", true))
+                .toString()
+                .contains("only the server of @bob:south"));
+        federation.stopServer("east");
+
+        JsonClient admin = federation.createAdminClient("south");
+        Map<String, ?> request = Map.of("server_name", "north", "since_ts", theftTime.toEpochMilli());
+        List<String> successorIds = admin.post("/containments", request).findValuesAsString("replacement_room");
+        assertThat(admin.post("/containments", request).findValuesAsString("replacement_room"))
+                .isEqualTo(successorIds)
+                .hasSize(1);
+        String successorId = successorIds.getFirst();
+        federation.startServer("east");
+
+        for (JsonClient member : thiefRemovesAdministrator ? List.of(carol, dana) : List.of(carol)) {
+            waitUntil(() -> member.get("/sync").at("/rooms/invite").has(successorId));
+            member.post("/join/%23convoys:south", Map.of());
+        }
+        waitUntil(() -> runOn("south", "room", "members", successorId).lines().count() == 3);
+        assertThat(runOn("south", "room", "members", successorId).lines())
+                .containsExactly("@bob:south creator", "@dana:east 50", "@carol:east 0");
+        assertThat(bob.get("/rooms/" + successorId + "/state/m.room.join_rules")
+                        .path("join_rule")
+                        .asString())
+                .isEqualTo("invite");
+        assertThat(exportRoom("south", successorId)).contains("Convoys").doesNotContain("FAKE", "@eve", "@alice");
+        sendText(dana, successorId, "moved");
+        if (!thiefRemovesAdministrator) {
+            assertThat(dana.get("/directory/room/%23convoys:north")
+                            .path("room_id")
+                            .asString())
+                    .isEqualTo(successorId);
+        }
+    }
+
+    @Test
+    void administratorMayUpgradeARoomWhoseCreatorsKeyIsRevoked() throws Exception {
+        runOn("north", "room", "make-admin", roomId, "@bob:south");
+        awaitEqualRooms();
+        Map<String, String> body = Map.of("new_version", "org.dunmore.weft.3");
+        assertThatThrownBy(() -> bob.post("/rooms/" + roomId + "/upgrade", body))
+                .hasMessageContaining("power level");
+
+        revokeKey("north", "south");
+
+        assertThat(bob.post("/rooms/" + roomId + "/upgrade", body).has("replacement_room"))
+                .isTrue();
     }
 
     @Test

@@ -39,7 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Room aliases. The server that an alias names owns it and answers queries for it. */
 public final class Aliases {
-    static final String CANONICAL_ALIAS_TYPE = "m.room.canonical_alias";
+    public static final String CANONICAL_ALIAS_TYPE = "m.room.canonical_alias";
 
     private static final String QUERY_TYPE = "alias";
     private static final int MAX_ALIASES_PER_ROOM = 32;
@@ -182,6 +182,20 @@ public final class Aliases {
     void storeAlias(String alias, RoomId roomId, String creator) {
         aliases.put(JsonFields.createObject().put("room_id", roomId.toString()).put("creator", creator), alias);
         aliasesByRoom.put(JsonFields.createObject().put("alias", alias), roomId.toString(), alias);
+    }
+
+    /** Returns false if the local {@code alias} is invalid, or is or may be taken or reserved. */
+    public boolean addAliasIfFree(String alias, RoomId roomId, String creator) {
+        try {
+            serviceAliases.requireNamespace(null, requireAlias(alias));
+        } catch (MatrixException _) {
+            return false;
+        }
+        boolean isFree = !aliases.mayReturn(alias) && !aliases.containsLocal(alias);
+        if (isFree) {
+            storeAlias(alias, roomId, creator);
+        }
+        return isFree;
     }
 
     /** Points this server's aliases of {@code roomId} that match {@code filter} to {@code destinationId}, and returns them. */

@@ -74,6 +74,7 @@ final class RoomMigration {
         if (successor == null
                 || !links.isPredecessor(room, successor)
                 || isFinished(SNAPSHOT_STEP)
+                || RoomTakeover.isTakeover(successor)
                 || !isLocalMember(successor, tombstone.getSender())) {
             return CompletableFuture.completedFuture(true);
         }

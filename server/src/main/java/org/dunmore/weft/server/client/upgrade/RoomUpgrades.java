@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -93,6 +94,11 @@ public final class RoomUpgrades {
                         }));
     }
 
+    /** {@code isStolenPosition} selects the events that the thief of {@code serverName} has written in {@code room}. */
+    public RoomTakeover prepareTakeover(Room room, String serverName, IntPredicate isStolenPosition) {
+        return new RoomTakeover(this, services, links, room, serverName, isStolenPosition);
+    }
+
     /** Upgrades {@code room} in the name of its highest unsealed local member, and keeps its creators. docs/reference/admin-api.md defines {@code options}. */
     public CompletableFuture<ObjectNode> upgradeAsOperator(Room room, JsonFields options) {
         RoomVersion requestedVersion = parseOptionalVersion(options.findString("new_version"));
@@ -164,8 +170,14 @@ public final class RoomUpgrades {
             ClientErrors.requireStorage(context);
             admissionCheck.run();
             // The new room and the tombstone commit together. The migration does the rest, also after a restart.
-            RoomId successorId =
-                    createSuccessor(room, userId, version, creators).getId();
+            RoomId successorId = createSuccessor(
+                            room,
+                            userId,
+                            version,
+                            creators,
+                            JsonFields.createObject(),
+                            new RoomReopener(services, links, room).readOpenLevels())
+                    .getId();
             if (!context.gateway().getServerLog().mayLackRows()) {
                 services.settings().copyRoomSettings(userId, room.getId(), successorId, false);
             }
@@ -187,23 +199,31 @@ public final class RoomUpgrades {
         return successorId;
     }
 
-    private Room createSuccessor(Room room, String userId, RoomVersion version, List<String> creators) {
+    /** {@code predecessor} has further properties for the create event's object of that name. It changes {@code levels}. */
+    Room createSuccessor(
+            Room room,
+            String userId,
+            RoomVersion version,
+            List<String> creators,
+            ObjectNode predecessor,
+            ObjectNode levels) {
         ObjectNode create =
                 RoomAccess.getStateContent(room, EventTypes.CREATE, "").remove(List.of("creator", ADDITIONAL_CREATORS));
         create.put("room_version", version.getIdentifier())
-                .putObject("predecessor")
-                .put("room_id", room.getId().toString());
+                .set("predecessor", predecessor.put("room_id", room.getId().toString()));
         creators.stream()
                 .distinct()
                 .filter(creator -> !creator.equals(userId))
                 .forEach(
                         creator -> create.withArrayProperty(ADDITIONAL_CREATORS).add(creator));
 
-        ObjectNode levels = new RoomReopener(services, links, room).readOpenLevels();
         ObjectNode users = levels.withObjectProperty(LevelDocument.USERS);
         long highestLevel =
                 users.valueStream().mapToLong(JsonNode::longValue).reduce(RoomPlan.ADMINISTRATOR_LEVEL, Math::max);
-        listCreators(room).forEach(creator -> users.put(creator, highestLevel));
+        listCreators(room).stream()
+                .filter(creator -> !Identifiers.isUserOfServer(
+                        creator, predecessor.path(RoomTakeover.STOLEN_SERVER).stringValue("")))
+                .forEach(creator -> users.put(creator, highestLevel));
         users.remove(creators).remove(userId);
         ObjectNode deferredUsers = JsonFields.createObject();
         if (version.hasRegisters() && JsonFields.serializeValue(levels).length > EventBody.MAX_CONTENT_BYTES) {
@@ -363,7 +383,7 @@ public final class RoomUpgrades {
         return null;
     }
 
-    private static List<String> listCreators(Room room) {
+    static List<String> listCreators(Room room) {
         return room.getCurrentState().getPowerLevels().listUsersAbove(PowerLevels.INFINITE - 1);
     }
 }

@@ -56,13 +56,18 @@ final class SnapshotCopier {
 
     /** Completes with false if a copy omits a file whose citation this server has yet to verify. */
     CompletableFuture<Boolean> copyState() {
+        return copyEvents(
+                room.getState(links.getSnapshotFrontier(room, successor)).listEvents(_ -> true));
+    }
+
+    /** Like {@link #copyState}, for another state of the old room. */
+    CompletableFuture<Boolean> copyEvents(List<StateEvent> stateEvents) {
         // The join rule and the members follow the bans and the history visibility.
-        List<StateEvent> events =
-                room.getState(links.getSnapshotFrontier(room, successor)).listEvents(_ -> true).stream()
-                        .sorted(Comparator.comparingInt(event -> Memberships.isPresent(event.getMembership())
-                                ? 2
-                                : event.getType().equals(EventTypes.JOIN_RULES) ? 1 : 0))
-                        .toList();
+        List<StateEvent> events = stateEvents.stream()
+                .sorted(Comparator.comparingInt(event -> Memberships.isPresent(event.getMembership())
+                        ? 2
+                        : event.getType().equals(EventTypes.JOIN_RULES) ? 1 : 0))
+                .toList();
         return SlicedLoop.runSteps(
                         context,
                         events,

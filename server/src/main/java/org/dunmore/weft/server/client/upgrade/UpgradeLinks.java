@@ -165,7 +165,7 @@ public final class UpgradeLinks {
     }
 
     private static boolean wasEntitled(Room room, StateEvent tombstone) {
-        return mayUpgrade(room.getState(tombstone.getFrontierBefore()), tombstone.getSender());
+        return mayUpgrade(room, room.getState(tombstone.getFrontierBefore()), tombstone.getSender());
     }
 
     private @Nullable Tombstone parseTombstone(Room room, @Nullable StateEvent event) {
@@ -192,7 +192,8 @@ public final class UpgradeLinks {
         StoredEvent redaction = findRedaction(room, tombstone.getPosition());
         return redaction != null
                         && redaction.getPosition() != tombstone.getPosition()
-                        && endsLink(room.getState(redaction.getFrontierBefore()), redaction.getSender(), tombstone)
+                        && endsLink(
+                                room, room.getState(redaction.getFrontierBefore()), redaction.getSender(), tombstone)
                 ? redaction
                 : null;
     }
@@ -249,8 +250,8 @@ public final class UpgradeLinks {
     }
 
     /** The redaction of a tombstone that was already replaced decides nothing, also if a heal cancels that replacement. */
-    private static boolean endsLink(RoomState stateBefore, String senderId, StateEvent tombstone) {
-        return mayUpgrade(stateBefore, senderId) && !isReplaced(stateBefore, tombstone);
+    private static boolean endsLink(Room room, RoomState stateBefore, String senderId, StateEvent tombstone) {
+        return mayUpgrade(room, stateBefore, senderId) && !isReplaced(stateBefore, tombstone);
     }
 
     private static boolean isReplaced(RoomState state, StateEvent tombstone) {
@@ -287,12 +288,10 @@ public final class UpgradeLinks {
     /** A fork can claim a time at which the creators were absent, so each one who is joined must have returned after {@code event}. */
     private static boolean isValidSubstitute(Room room, StateEvent event) {
         return wasEntitled(room, event)
-                && streamEntitledJoins(room.getCurrentState())
-                        .allMatch(join -> room.getStateGraph()
-                                .includesEvent(
-                                        org.dunmore.weft.core.view.Memberships.findFirstJoin(join)
-                                                .getFrontierBefore(),
-                                        event));
+                && streamEntitledJoins(room, room.getCurrentState())
+                        .map(org.dunmore.weft.core.view.Memberships::findFirstJoin)
+                        .allMatch(join -> room.isSignedByRevokedKey(join.getPosition())
+                                || room.getStateGraph().includesEvent(join.getFrontierBefore(), event));
     }
 
     /** Returns whether a merge has ended the effect of {@code tombstone}, as opposed to a user who replaced or redacted it. */
@@ -353,21 +352,21 @@ public final class UpgradeLinks {
     }
 
     static boolean mayUpgrade(Room room, String userId) {
-        return mayUpgrade(room.getCurrentState(), userId);
+        return mayUpgrade(room, room.getCurrentState(), userId);
     }
 
-    static boolean mayUpgrade(RoomState state, String userId) {
-        return state.getMembership(userId) != Membership.BAN && hasUpgradeLevel(state, userId);
+    private static boolean mayUpgrade(Room room, RoomState state, String userId) {
+        return state.getMembership(userId) != Membership.BAN && hasUpgradeLevel(room, state, userId);
     }
 
     /** If no member has the level for a tombstone, the administrators inherit the right. */
-    static boolean hasUpgradeLevel(RoomState state, String userId) {
+    private static boolean hasUpgradeLevel(Room room, RoomState state, String userId) {
         PowerLevels levels = state.getPowerLevels();
         return hasTombstoneLevel(state, userId)
                 || (levels.getUserLevel(userId)
                                 >= Math.max(
                                         RoomPlan.ADMINISTRATOR_LEVEL, levels.getRequiredLevel(SUBSTITUTE_TYPE, true))
-                        && streamEntitledJoins(state).findAny().isEmpty());
+                        && streamEntitledJoins(room, state).findAny().isEmpty());
     }
 
     static boolean hasTombstoneLevel(RoomState state, String userId) {
@@ -375,12 +374,14 @@ public final class UpgradeLinks {
                 >= state.getPowerLevels().getRequiredLevel(TOMBSTONE_TYPE, true);
     }
 
-    private static Stream<StateEvent> streamEntitledJoins(RoomState state) {
+    /** A member whose join a revoked key has signed is absent. */
+    private static Stream<StateEvent> streamEntitledJoins(Room room, RoomState state) {
         PowerLevels levels = state.getPowerLevels();
         return levels.listUsersAbove(levels.getRequiredLevel(TOMBSTONE_TYPE, true) - 1).stream()
                 .map(userId -> state.get(EventTypes.MEMBER, userId))
                 .filter(Objects::nonNull)
-                .filter(member -> member.getMembership() == Membership.JOIN);
+                .filter(member ->
+                        member.getMembership() == Membership.JOIN && !room.isSignedByRevokedKey(member.getPosition()));
     }
 
     /** Returns the frontier of {@code room} from which an upgrade created {@code successor}. A tombstone that is sent again does not move it. */

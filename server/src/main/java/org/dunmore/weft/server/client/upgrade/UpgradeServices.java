@@ -94,15 +94,19 @@ public record UpgradeServices(
                         .put(UpgradeLinks.REPLACEMENT_ROOM, successorId.toString()));
         if (!hasLevel) {
             // Matrix clients do not show the substitute.
-            authorIfPermitted(
-                    room,
-                    userId,
-                    EventTypes.MESSAGE,
-                    null,
-                    JsonFields.createObject()
-                            .put("msgtype", "m.notice")
-                            .put("body", "This room continues in " + successorId));
+            announceSuccessor(room, userId, successorId);
         }
+    }
+
+    void announceSuccessor(Room room, String userId, RoomId successorId) {
+        authorIfPermitted(
+                room,
+                userId,
+                EventTypes.MESSAGE,
+                null,
+                JsonFields.createObject()
+                        .put("msgtype", "m.notice")
+                        .put("body", "This room continues in " + successorId));
     }
 
     void raiseMessageLevel(Room room, String userId) {
