@@ -86,6 +86,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [invites](invites.md): Declines that fetch nothing, and invites that follow the merged state.
 - [unprovable-removals](unprovable-removals.md): Leaving a room after a removal that nobody can prove.
 - [epochs](epochs.md): **Not adopted.** A separate graph for state, with messages in epochs.
+- [stolen-server](stolen-server.md): Hiding a thief's events, replacing a stolen creator's rooms, ending credentials, and the audit log.
 
 ## Storage, erasure and recovery
 

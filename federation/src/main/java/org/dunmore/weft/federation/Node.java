@@ -162,7 +162,7 @@ public final class Node implements Protocol, RoomGateway {
         relays = new Relays(context, peers);
         outbox = new Outbox(scheduler, peers);
         pulls = new Pulls(context, outbox);
-        ownEvents = new OwnEventDelivery(context, outbox);
+        ownEvents = new OwnEventDelivery(context, outbox, peers.getDirectory());
         replicator = new Replicator(
                 context,
                 peers,

@@ -257,6 +257,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 node.startEraser(clientApi::getView, federation.erasureQuarantine()),
                 new DiskBudget(
                         context, database, node.startArchives(config.storage().archives(), newDriver::requestPoll))));
+        node.getDirectory().addRevocationListener(clientApi.getUpgrades()::handleRevocation);
         node.setForgottenCheck(clientApi.getRoomUsage().memberships()::isForgotten);
         node.startDeletingRooms(clientApi.getRoomUsage()::isUnused);
         node.getLogHost().setPoolSize(this::computeLogPoolBytes);

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -25,6 +26,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.Delivery.Priority;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -69,10 +71,13 @@ public final class OwnEventDelivery {
 
     private final NodeContext context;
     private final Outbox outbox;
+    private final Directory directory;
     private final ReopeningDelivery reopenings;
     private final Map<RoomId, Task> tasks = new HashMap<>();
 
-    public OwnEventDelivery(NodeContext context, Outbox outbox) {
+    public OwnEventDelivery(NodeContext context, Outbox outbox, Directory directory) {
+        this.directory = directory;
+        directory.addRevocationListener(() -> tasks.values().forEach(task -> task.alarm.wakeNow()));
         this.context = context;
         this.outbox = outbox;
         reopenings = new ReopeningDelivery(context, outbox);
@@ -124,6 +129,11 @@ public final class OwnEventDelivery {
         byte[] digest = task.computeDeliveredValue();
         byte[] storedValue = context.store().get(task.getKey());
         return !task.joined && storedValue != null && Arrays.equals(Arrays.copyOf(storedValue, digest.length), digest);
+    }
+
+    private boolean isRevoked(Peer member) {
+        ServerKey key = member.findCurrentKey();
+        return key != null && directory.isRevoked(key);
     }
 
     private List<EventId> findOwnHeadIds(Room room) {
@@ -232,7 +242,7 @@ public final class OwnEventDelivery {
                 reopenings.startOffers(replica);
             }
             Set<Peer> candidates = new LinkedHashSet<>(replica.listAdmittingPeers());
-            candidates.removeAll(holders);
+            candidates.removeIf(member -> holders.contains(member) || isRevoked(member));
             retainRecipients(candidates);
             long elapsedMillis = context.scheduler().getNow() - startMillis;
             if (isCompletionStored

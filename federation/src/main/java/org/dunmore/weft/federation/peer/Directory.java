@@ -69,6 +69,7 @@ public final class Directory {
     private final Map<String, Entry> descriptorEntries = new HashMap<>();
     private final Long2ObjectLinkedOpenHashMap<byte[]> records = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<ServerKey> revokedKeys = new HashSet<>();
+    private final List<Runnable> revocationListeners = new ArrayList<>();
     private final DirectoryBuckets buckets = new DirectoryBuckets();
     private long digest;
     private long recordBytes;
@@ -182,6 +183,11 @@ public final class Directory {
         Descriptor descriptor = getPeer(certificate.name()).descriptor;
         return !revokedKeys.contains(certificate.key())
                 && (descriptor == null || descriptor.certificate().generation() <= certificate.generation());
+    }
+
+    /** {@code listener} runs inside the protocol's task, so it should only schedule work. */
+    public void addRevocationListener(Runnable listener) {
+        revocationListeners.add(listener);
     }
 
     public boolean isRevoked(ServerKey key) {
@@ -459,6 +465,7 @@ public final class Directory {
             context.store().put(Revocation.createStoreKey(revocation.key()), record);
             indexRecord(record);
             listener.onKeyRevoked(revocation.key());
+            revocationListeners.forEach(Runnable::run);
             listener.forwardRecord(record);
         }
     }

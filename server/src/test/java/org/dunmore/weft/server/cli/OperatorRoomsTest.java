@@ -116,7 +116,7 @@ class OperatorRoomsTest extends FederationFixture {
 
     @Test
     void auditLogHasActionsInOrderAndNoSecret() throws Exception {
-        String password = runOn("north", "user", "add", "amina").strip().split(" ")[1];
+        String password = runOn("north", "user", "add", "amina").strip().split(" ", 2)[1];
         JsonClient amina = logInUser("north", "amina", password);
         amina.post(
                 "/account/password",

@@ -62,6 +62,20 @@ class RetiredServerTest extends FederationFixture {
                 .isEqualTo(wardId);
     }
 
+    @Test
+    void retireAwaitsNoReceiptOfARevokedMember() throws Exception {
+        addSouth();
+        federation.addServer("east");
+        TrainingRun.joinRoom(federation.registerUser("east", "carol"), roomId, "north");
+        federation.stopServer("south");
+        assertThatThrownBy(() -> runOn("east", "retire", "--confirm", "east", "--wait", 1))
+                .hasMessageContaining("have not confirmed");
+
+        revokeKey("south", "east");
+
+        assertThat(runOn("east", "retire", "--confirm", "east", "--wait", 30)).contains("have all events");
+    }
+
     private double readUnreachableCount() {
         String prefix = "weft_peers_unreachable ";
         try {

@@ -176,6 +176,34 @@ class StolenServerTest extends FederationFixture {
     }
 
     @Test
+    void substituteTombstoneTakesEffectWithALaterRevocation() throws Exception {
+        JsonClient dana = federation.registerUser("south", "dana");
+        TrainingRun.joinRoom(dana, roomId, "north");
+        runOn("north", "room", "make-admin", roomId, "@bob:south");
+        awaitEqualRooms();
+        String successorId = bob.post(
+                        "/createRoom",
+                        Map.of(
+                                "preset",
+                                "public_chat",
+                                "creation_content",
+                                Map.of("predecessor", Map.of("room_id", roomId))))
+                .path("room_id")
+                .asString();
+        bob.sendRequest(
+                "PUT",
+                "/rooms/" + roomId + "/state/org.dunmore.weft.tombstone",
+                Map.of("replacement_room", successorId));
+        // The scheduler examines a room within 250 ms of a change.
+        Thread.sleep(1000);
+        assertThat(dana.get("/joined_rooms").toString()).doesNotContain(successorId);
+
+        revokeKey("north", "south");
+
+        waitUntil(() -> dana.get("/joined_rooms").toString().contains(successorId));
+    }
+
+    @Test
     void usersOfARevokedServerCannotBeFoundOrInvited() {
         revokeKey("north", "south");
 
@@ -224,7 +252,8 @@ class StolenServerTest extends FederationFixture {
                         .asBoolean())
                 .isFalse();
         runOn("north", "user", "deactivate", "thief");
-        String[] passwords = runOn("north", "user", "reset-password", "--all").split("\\s");
+        String[] passwords =
+                runOn("north", "user", "reset-password", "--all").strip().split("\\s", -1);
         assertThat(passwords).hasSize(4).startsWith("@alice:north");
         JsonClient returnedAlice = logInUser("north", "alice", passwords[1]);
         waitUntil(() -> admin.get("/status")

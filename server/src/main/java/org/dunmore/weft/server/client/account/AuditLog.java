@@ -42,7 +42,9 @@ public final class AuditLog {
     public void startSweeps() {
         var _ = context.eventLoop()
                 .scheduleWithFixedDelay(
-                        () -> deleteOldEntries(MAX_ENTRY_COUNT),
+                        () -> {
+                            var _ = deleteOldEntries(MAX_ENTRY_COUNT);
+                        },
                         FIRST_SWEEP_MINUTES,
                         SWEEP_INTERVAL_MINUTES,
                         TimeUnit.MINUTES);

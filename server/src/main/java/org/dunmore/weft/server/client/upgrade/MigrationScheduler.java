@@ -119,6 +119,10 @@ final class MigrationScheduler {
                 .forEach(room -> scheduleCheck(room.getId(), 0));
     }
 
+    void scheduleAllChecks() {
+        checkedFrontiers.keySet().forEach(roomId -> scheduleCheck(roomId, MIN_INTERVAL_MILLIS));
+    }
+
     /** Completes when the migration of {@code roomId} to {@code successorId} has run once more. */
     CompletableFuture<Void> runMigration(RoomId roomId, RoomId successorId) {
         Job job = jobsByRoom

@@ -94,6 +94,11 @@ public final class RoomUpgrades {
                         }));
     }
 
+    /** A revocation can give effect to a substitute tombstone that has arrived before it. */
+    public void handleRevocation() {
+        scheduler.scheduleAllChecks();
+    }
+
     /** {@code isStolenPosition} selects the events that the thief of {@code serverName} has written in {@code room}. */
     public RoomTakeover prepareTakeover(Room room, String serverName, IntPredicate isStolenPosition) {
         return new RoomTakeover(this, services, links, room, serverName, isStolenPosition);
