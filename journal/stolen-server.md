@@ -36,7 +36,15 @@ It is a table of the server log, so that it outlasts the disk of a stolen server
 ## What real servers showed
 
 Three processes on three shared cores; 200 rooms of the stolen server, and one with 20,000 honest and 20,000 stolen messages. The third server was paused during the command.
-RESULTS
+Two runs, in seconds:
+
+| Step | Before the fixes below | After |
+|---|---|---|
+| `weft contain`: dry run; run; repetition | 1.1; 6.5; 2.3 | 1.1; 5.8; 2.1 |
+| Slowest send of another user meanwhile | 0.17 | 0.19 |
+| The resumed server has moved its user in the 100 rooms with an administrator | Never | 6.6 |
+| `weft room export` of 40,000 messages | 2.0 | 2.8 |
+| `weft retire` of that server, from 240 and 301 rooms | Never | 20 |
 
 Two faults appeared only in that run. The paused server got tombstones before the revocation, and never examined them again, so it moved its user in 39 of 100 rooms. And `weft retire` waited without end for the receipt of the revoked member, which also kept forgotten rooms from being deleted.
 
