@@ -163,8 +163,22 @@ public final class RoomBatches implements BatchRoutes {
             }
         }
         if (isSmall(replica)) {
-            replica.listAdmittingPeers().forEach(peer -> openMember(replica, peer));
+            listAdmittingPeers(replica).forEach(peer -> openMember(replica, peer));
         }
+    }
+
+    /** The replica's own list lags behind a join, and no further event may follow that. */
+    private List<Peer> listAdmittingPeers(RoomReplica replica) {
+        if (replica.hasQueuedPacks()) {
+            return replica.listAdmittingPeers();
+        }
+        Set<String> names = replica.getRoom().getServers().getAdmittingServers();
+        return names.size() > MAX_SERVER_COUNT
+                ? List.of()
+                : names.stream()
+                        .filter(name -> !name.equals(context.node().getServerName()))
+                        .map(context.peers().getDirectory()::getPeer)
+                        .toList();
     }
 
     private RoomMember openMember(RoomReplica replica, Peer peer) {

@@ -8,6 +8,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.ShortIds;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.EvictedContentException;
+import org.dunmore.weft.core.graph.Removals;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.mailbox.RoomQueue;
 import org.dunmore.weft.federation.peer.Connection;
@@ -93,8 +94,9 @@ final class RoomMember {
         if (wasAdmitted && !isAdmitted) {
             repair.endExport();
             Branch branch = room.getServers().findLatestBranch(peer.getName());
+            // An event that is concurrent with the removal can follow it in the log.
             isClosed = branch == null
-                    || branch.getHeadPosition() >= room.getServers().findRemovalPosition(peer.getName());
+                    || Removals.findUnknownRemoval(room, peer.getName(), new int[] {branch.getHeadPosition()}) < 0;
             needsTips = !isClosed;
         }
         isClosed &= !isAdmitted;
