@@ -190,6 +190,8 @@ public interface RoomGateway {
         public enum Cause {
             SENDING,
             UNREACHABLE,
+            /** The invitee's server is unreachable too. */
+            AT_HOME,
             UNKNOWN_SERVER,
             UNKNOWN_USER,
             INBOX_FULL,

@@ -66,7 +66,7 @@ public final class Bundles {
         holdings = new KnownHoldings(context.store());
         context.rooms().addDeletionListener(holdings::removeRoom);
         unjoinedRooms = new UnjoinedRooms(context, replicator, invites, recovery, holdings);
-        stagedRooms = new StagedRooms(context, replicator, holdings, invites, eraser);
+        stagedRooms = new StagedRooms(context, directory, replicator, holdings, invites, eraser);
         invites.addListener(_ -> stagedRooms.scheduleSweep());
     }
 

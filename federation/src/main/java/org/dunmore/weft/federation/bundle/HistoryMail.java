@@ -18,6 +18,7 @@ import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.mailbox.PayloadTopics;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.InviteeHistory;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -161,6 +162,12 @@ public final class HistoryMail implements PayloadTopics.Topic {
             HistoryPart part = HistoryPart.read(in);
             if (bundles.inviteBundles.hasPendingReport(origin, part.roomId())) {
                 bundles.stagedRooms.addPart(origin, part);
+                // The user may have accepted before the last parts, which the origin would repeat only after the join's
+                // arrival.
+                RoomReplica replica = bundles.replicator.findReplica(part.roomId());
+                if (replica != null && replica.isJoined() && replica.isMember(origin)) {
+                    var _ = bundles.stagedRooms.importRoom(part.roomId());
+                }
             }
         } else if (type == REQUEST) {
             InviteeHistory history = openHistory(RoomId.read(in), origin);

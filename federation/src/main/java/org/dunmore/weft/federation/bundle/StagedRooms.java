@@ -20,8 +20,11 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.invite.Invites;
+import org.dunmore.weft.federation.peer.Directory;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Head;
@@ -107,6 +110,7 @@ public final class StagedRooms {
     }
 
     private final NodeContext context;
+    private final Directory directory;
     private final Replicator replicator;
     private final KnownHoldings holdings;
     private final Invites invites;
@@ -118,12 +122,14 @@ public final class StagedRooms {
 
     StagedRooms(
             NodeContext context,
+            Directory directory,
             Replicator replicator,
             KnownHoldings holdings,
             Invites invites,
             Supplier<Eraser> eraser) {
         this.eraser = eraser;
         this.context = context;
+        this.directory = directory;
         this.replicator = replicator;
         this.holdings = holdings;
         this.invites = invites;
@@ -342,13 +348,20 @@ public final class StagedRooms {
             importNextWriter(room.heads.roomId());
         }
 
-        /** Returns null after the last pack, and if this server's key has been replaced. */
+        /** Returns null after the last pack, if this server's key has been replaced, and for a part of a suspended writer. */
         private @Nullable OfflinePackImport readPack() {
             byte[] ciphertext = context.store().get(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, packCount++));
             byte[] bytes = ciphertext == null ? null : cipher.decryptRecord(ciphertext);
-            return bytes == null
-                    ? null
-                    : new OfflinePackImport(replicator.openReplica(room.heads.roomId()), room.writerName, bytes);
+            if (bytes == null) {
+                return null;
+            }
+            RoomReplica replica = replicator.openReplica(room.heads.roomId());
+            if (room.part == null) {
+                return new OfflinePackImport(replica, room.writerName, bytes);
+            }
+            // No operator has imported a part, so it has the budgets of a link.
+            Peer writer = directory.getPeer(room.writerName);
+            return replica.isSuspended(writer) ? null : new OfflinePackImport(replica, writer, bytes);
         }
     }
 }

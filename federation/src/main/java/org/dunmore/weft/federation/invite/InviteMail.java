@@ -92,6 +92,10 @@ final class InviteMail implements PayloadTopics.Topic {
         }
     }
 
+    boolean isAtHome(Room room, OutboundInvite invite) {
+        return isMailed(room, invite) && mailbox.isAtHome(invite.getServerName());
+    }
+
     /** Returns false if the decline of the invite of {@code report} is not mailed now. */
     boolean tryMailDecline(StoredReport report) {
         Peer source = directory.findPeer(report.sourceName());
@@ -174,23 +178,15 @@ final class InviteMail implements PayloadTopics.Topic {
         }
         for (OutboundInvite invite : invites.outbound.listInvites(peer.getName(), Progress.NEW, Progress.CHANGED)) {
             Room room = invites.builder.getRoom(invite);
-            byte[] key = Table.MAILED_INVITES
-                    .startKey()
-                    .writeInt(room.getNumber())
-                    .writeInt(REPORT_ROW)
-                    .writeBytes(invite.inviteId().toBytes())
-                    .toByteArray();
-            byte[] hash = invite.computeHash().write(new ByteWriter()).toByteArray();
             // The destination stores a history only behind its report.
-            if (Arrays.equals(hash, context.store().get(key))
-                    || (peer.isConnected() && !offeredRoomIds.contains(room.getId()))) {
+            if (isMailed(room, invite) || (peer.isConnected() && !offeredRoomIds.contains(room.getId()))) {
                 continue;
             }
             if (!trySend(peer.getName(), createReference(REPORT, room.getId(), invite.userId(), invite.inviteId()))) {
                 scheduleServer(peer.getName(), FULL_QUEUE_RETRY_MILLIS).addAll(offeredRoomIds);
                 return;
             }
-            context.store().put(key, hash);
+            context.store().put(createKey(room, invite), encodeHash(invite));
             if (mailbox.isOwnSiteCamp() && isOwnPendingInvite(invite)) {
                 offeredRoomIds.add(room.getId());
             }
@@ -206,6 +202,23 @@ final class InviteMail implements PayloadTopics.Topic {
         List<String> origins = new ArrayList<>(unansweredOrigins);
         unansweredOrigins.clear();
         origins.forEach(origin -> trySend(origin, new byte[] {RECEIPT}));
+    }
+
+    private boolean isMailed(Room room, OutboundInvite invite) {
+        return Arrays.equals(encodeHash(invite), context.store().get(createKey(room, invite)));
+    }
+
+    private static byte[] encodeHash(OutboundInvite invite) {
+        return invite.computeHash().write(new ByteWriter()).toByteArray();
+    }
+
+    private static byte[] createKey(Room room, OutboundInvite invite) {
+        return Table.MAILED_INVITES
+                .startKey()
+                .writeInt(room.getNumber())
+                .writeInt(REPORT_ROW)
+                .writeBytes(invite.inviteId().toBytes())
+                .toByteArray();
     }
 
     private boolean isOwnPendingInvite(OutboundInvite invite) {

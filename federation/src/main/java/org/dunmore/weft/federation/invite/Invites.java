@@ -200,7 +200,9 @@ public final class Invites {
     /** Implements {@link RoomGateway#listUndeliveredInvites}. It also asks whether invitees have registered, which thus has no idle cost. */
     public List<UndeliveredInvite> listUndeliveredInvites(RoomId roomId) {
         Room room = context.rooms().findRoom(roomId);
-        List<UndeliveredInvite> invites = room == null ? List.of() : sender.listUndeliveredInvites(room);
+        List<UndeliveredInvite> invites = room == null
+                ? List.of()
+                : sender.listUndeliveredInvites(room, invite -> mail != null && mail.isAtHome(room, invite));
         long now = context.scheduler().getNow();
         recheckMillisByServer.values().removeIf(millis -> now - millis >= ACCOUNT_RECHECK_INTERVAL_MILLIS);
         List<String> serverNames = invites.stream()

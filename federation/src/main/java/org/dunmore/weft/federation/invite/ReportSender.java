@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -87,7 +88,7 @@ final class ReportSender {
     }
 
     /** Implements {@link RoomGateway#listUndeliveredInvites}. */
-    List<UndeliveredInvite> listUndeliveredInvites(Room room) {
+    List<UndeliveredInvite> listUndeliveredInvites(Room room, Predicate<OutboundInvite> isAtHome) {
         List<OutboundInvite> invites = new ArrayList<>();
         table.scanRoom(
                 room.getId(),
@@ -97,6 +98,9 @@ final class ReportSender {
         NavigableMap<Integer, UndeliveredInvite> invitesByPosition = new TreeMap<>();
         for (OutboundInvite invite : invites) {
             UndeliveredInvite.Cause cause = findCause(room, invite);
+            if (cause == UndeliveredInvite.Cause.UNREACHABLE && isAtHome.test(invite)) {
+                cause = UndeliveredInvite.Cause.AT_HOME;
+            }
             if (cause != null) {
                 StoredEvent event = room.getEvent(room.findPosition(invite.inviteId()));
                 invitesByPosition.put(

@@ -45,6 +45,10 @@ final class OutboundQueue extends BatchQueue {
     private final TokenBucket rebuildBudget = new TokenBucket(REBUILDS_PER_SECOND, REBUILD_BURST_COUNT);
     private long lastPosition;
     private long durablePosition;
+
+    /** The highest position that a server other than the destination has claimed to hold in this run. */
+    private long heldPosition;
+
     private boolean needsRebuild;
     private boolean needsRepetition;
     private boolean hasOpenSeries;
@@ -95,6 +99,16 @@ final class OutboundQueue extends BatchQueue {
         putPayload(key, payload);
         appendPosition(key);
         releaseAfterSync();
+    }
+
+    @Override
+    void recordHeldPosition(long position) {
+        heldPosition = Math.clamp(position, heldPosition, Math.max(heldPosition, lastPosition));
+    }
+
+    /** Returns whether every batch has left this server. */
+    boolean isHeldElsewhere() {
+        return findNextPosition(heldPosition) == 0;
     }
 
     void handleReturnedPayload(PayloadKey key) {

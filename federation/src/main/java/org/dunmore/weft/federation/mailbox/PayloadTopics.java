@@ -79,6 +79,12 @@ public final class PayloadTopics {
         return queue != null && queue.getUsage(getSenderId(kind)).byteCount() > 0;
     }
 
+    /** Returns whether a home has claimed to hold, or {@code destination} has acknowledged, all that was queued for it. */
+    public boolean isAtHome(String destination) {
+        OutboundQueue queue = queues.findQueue(destination);
+        return queue != null && queue.isHeldElsewhere();
+    }
+
     void startTopics() {
         isStarted = true;
     }

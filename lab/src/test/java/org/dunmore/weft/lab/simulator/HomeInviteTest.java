@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
+import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite.Cause;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
@@ -38,15 +40,74 @@ class HomeInviteTest {
         inviteUser();
         EventId messageId = sendMessages(3, 100);
 
+        assertThat(listUndeliveredInvites())
+                .extracting(UndeliveredInvite::cause)
+                .containsExactly(Cause.UNREACHABLE);
         runContacts(inviter, invitee);
         assertThat(invitee.hasRemoteInvite(room.roomId())).isTrue();
         assertThat(invitee.server().findRoom(room.roomId())).isNull();
         assertThat(tryJoin()).isTrue();
 
         assertThat(invitee.server().hasEvent(room.roomId(), messageId)).isTrue();
-        assertThat(listUndeliveredInvites()).hasSize(1);
+        assertThat(listUndeliveredInvites())
+                .extracting(UndeliveredInvite::cause)
+                .containsExactly(Cause.AT_HOME);
+        EventId answerId = simulation.awaitResult(invitee.sendMessage(room.roomId()));
         runContacts(invitee, inviter);
         assertThat(listUndeliveredInvites()).isEmpty();
+        assertThat(inviter.server().hasEvent(room.roomId(), answerId)).isTrue();
+    }
+
+    @Test
+    void partAfterTheJoinIsImportedAtOnce() {
+        startFederation(HUB_SIZE, _ -> {});
+        inviteUser();
+        runContacts(inviter, invitee);
+        assertThat(tryJoin()).isTrue();
+        EventId messageId = sendMessages(1, 100);
+
+        runContacts(inviter, invitee);
+
+        assertThat(invitee.server().hasEvent(room.roomId(), messageId)).isTrue();
+        assertThat(countStagedRows()).isZero();
+    }
+
+    @Test
+    void thirdCampJoinsARoomOfTwoAndReachesBoth() {
+        homes = new HomesFixture(1, HUB_SIZE, 3, _ -> {});
+        selectUsers(HUB_SIZE);
+        SimulatedUser member = invitee;
+        inviteUser();
+        runContacts(inviter, member);
+        assertThat(tryJoin()).isTrue();
+        runContacts(member, inviter);
+        invitee = simulation.getUser(HUB_SIZE + 2);
+        inviteUser();
+        EventId concurrentId = simulation.awaitResult(member.sendMessage(room.roomId()));
+        runContacts(inviter, invitee);
+        assertThat(tryJoin()).isTrue();
+        EventId answerId = simulation.awaitResult(invitee.sendMessage(room.roomId()));
+
+        runContacts(invitee, member, inviter, invitee, member, inviter, invitee);
+
+        assertThat(List.of(inviter, member, invitee))
+                .allMatch(user -> user.server().hasEvent(room.roomId(), answerId)
+                        && user.server().hasEvent(room.roomId(), concurrentId));
+    }
+
+    @Test
+    void banBeatsAJoinFromAnEarlierHistory() {
+        startFederation(HUB_SIZE, _ -> {});
+        inviteUser();
+        runContacts(inviter, invitee);
+        assertThat(tryJoin()).isTrue();
+        setMembership("ban");
+        EventId secretId = sendMessages(1, 100);
+
+        runContacts(inviter, invitee, inviter, invitee);
+
+        assertThat(room.getMembership(HUB_SIZE + 1, HUB_SIZE + 1)).isEqualTo(Membership.BAN);
+        assertThat(invitee.server().hasEvent(room.roomId(), secretId)).isFalse();
     }
 
     @Test
@@ -278,6 +339,10 @@ class HomeInviteTest {
 
     private void startFederation(int hubSize, Consumer<SimulatedServer> configurer) {
         homes = new HomesFixture(1, hubSize, 2, configurer);
+        selectUsers(hubSize);
+    }
+
+    private void selectUsers(int hubSize) {
         simulation = homes.simulation;
         inviter = simulation.getUser(hubSize);
         invitee = simulation.getUser(hubSize + 1);

@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The part of a room's status that says how far this server's events have come on the path through homes. */
 final class DeliveryRanges {
     /** A room with more servers uses no batches. */
-    private static final int MAX_SERVER_COUNT = 64;
+    private static final int MAX_SERVER_COUNT = 8;
 
     private static final int MAX_EXAMINED_COUNT = 500;
 

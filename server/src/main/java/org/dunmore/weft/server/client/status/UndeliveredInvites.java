@@ -35,7 +35,9 @@ final class UndeliveredInvites {
                         .put("state", invite.cause().name().toLowerCase(Locale.ROOT))
                         .put("since_ts", invite.timestamp());
             }
-            if (invite.cause() == Cause.UNREACHABLE || invite.cause() == Cause.UNKNOWN_SERVER) {
+            if (invite.cause() == Cause.UNREACHABLE
+                    || invite.cause() == Cause.AT_HOME
+                    || invite.cause() == Cause.UNKNOWN_SERVER) {
                 sinceByServer.merge(serverName, invite.timestamp(), Math::min);
             }
         }
