@@ -322,7 +322,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 "client.listen", client, components.clientServer().bindListener(client, setup.clientTls()));
         addresses = new ListenAddresses(boundFederation, boundClient, boundAdmin);
         LOG.info(
-                "enabled as {}: federation on {}, clients on {}, admin API on {}",
+                "serving as {}: federation on {}, clients on {}, admin API on {}",
                 setup.identity().certificate().name(),
                 HostAndPort.format(boundFederation),
                 HostAndPort.format(boundClient),
