@@ -13,7 +13,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
  */
 final class SaturatedLinks {
     /** A link counts as full after one to two times this. The servers of a site differ, so that they leave it one by one. */
-    private static final int MIN_SATURATED_MILLIS = 2000;
+    private static final long MIN_SATURATED_MILLIS = 2000;
 
     /** A busy room is updated more often than this. */
     private static final long MAX_SAMPLE_INTERVAL_MILLIS = 5000;
