@@ -166,7 +166,10 @@ final class ReissueReview {
             EventId copyId = requireNonNull(findCopyId(event.getId()));
             StoredEvent original = room.getEvent(event.getPosition());
             StoredEvent copy = room.getEvent(room.findPosition(copyId));
-            if (copyId.equals(event.getId()) || copy.getErasureProof() != null || isCopyOfRemnant(copy, original)) {
+            if (copyId.equals(event.getId())
+                    || copy.getErasureProof() != null
+                    || (isCopyOfRemnant(copy, original)
+                            && !EventReissuer.hasUnconfirmedRemnant(context.store(), room.getId(), event.getId()))) {
                 eraseEvent(original);
             }
         }

@@ -15,8 +15,8 @@ import org.dunmore.weft.core.graph.SalvagedEvent;
 import org.dunmore.weft.core.state.StateEvent;
 
 /**
- * The {@linkplain SalvagedEvent#isAbandoned abandoned} events of one room that remove rights. A redaction does so for good, and a
- * state event until the room gains an event with its type and state key.
+ * The {@linkplain SalvagedEvent#isAbandoned abandoned} events of one room that remove rights. Each does so until the room holds it, and a
+ * state event only until the room gains an event with its type and state key.
  */
 final class AbandonedRestrictions {
     private final String serverName;
@@ -62,6 +62,7 @@ final class AbandonedRestrictions {
         boolean isPublic = room.getCurrentState().getJoinRule().equals("public")
                 && !eventsByKey.containsKey(List.of(EventTypes.JOIN_RULES, ""));
         eventsByKey.values().stream()
+                .filter(salvaged -> room.findPosition(salvaged.event().id()) < 0)
                 .filter(salvaged -> !isPublic
                         || PendingRestrictions.parseMembership(salvaged.event().body()) != Membership.LEAVE)
                 .filter(salvaged ->

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.recovery;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventReissuer {
     private static final Pattern EVENT_ID = Pattern.compile("\\$[\\w-]{43}");
+
+    /** The length of a row whose copy omits the text of its original because of a redaction that no server has confirmed. */
+    private static final int UNCONFIRMED_REMNANT_BYTES = EventId.BYTES + 1;
 
     private final NodeContext context;
     private final Room room;
@@ -115,6 +119,12 @@ public final class EventReissuer {
     public static @Nullable EventId readCopyId(KeyValueStore store, RoomId roomId, EventId formerId) {
         byte[] value = store.get(createKey(roomId, formerId.toString()));
         return value == null ? null : EventId.read(new ByteReader(value));
+    }
+
+    /** Returns whether the copy of {@code formerId} lacks its text only because of a redaction that may have been canceled. */
+    public static boolean hasUnconfirmedRemnant(KeyValueStore store, RoomId roomId, EventId formerId) {
+        byte[] value = store.get(createKey(roomId, formerId.toString()));
+        return value != null && value.length == UNCONFIRMED_REMNANT_BYTES;
     }
 
     /** Writes the {@link Replacement}s of those {@code formerIds} for which {@link #findCopyId} has a result. */
@@ -233,6 +243,11 @@ public final class EventReissuer {
         }
         if (copy != null) {
             reissuedCount++;
+            if (body.erasure() != null && event.body().erasure() == null && !isRedactedByAuthor) {
+                // A waiting demotion may have canceled the redaction, so only its confirmation erases the original.
+                context.store().put(key, Arrays.copyOf(copy.getId().toBytes(), UNCONFIRMED_REMNANT_BYTES));
+                return salvaged.markAbandoned(AbandonedRestrictions.findLastReplacement(room, body), true);
+            }
             context.store().put(key, copy.getId().toBytes());
             return null;
         }

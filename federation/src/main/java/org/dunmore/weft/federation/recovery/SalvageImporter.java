@@ -11,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
@@ -98,6 +99,7 @@ public final class SalvageImporter {
             importer.unvisitedRoomIds.forEach(
                     roomId -> context.rooms().setRestrictions(roomId, PendingRestrictions.UNREAD));
             context.rooms().addAppendListener(importer::handleAppend);
+            context.rooms().addTypeListener(EventTypes.REDACTION, (room, _) -> importer.updateRestrictions(room));
             context.rooms().addDeletionListener(importer::deleteAbandonedEvents);
             importer.alarm.wakeNow();
         }
@@ -106,6 +108,13 @@ public final class SalvageImporter {
     private void handleAppend(Room room) {
         SettledRoom settled = settledRooms.get(room.getId());
         if (settled != null && settled.frontier != room.getCurrentFrontier()) {
+            updateRestrictions(room);
+        }
+    }
+
+    private void updateRestrictions(Room room) {
+        SettledRoom settled = settledRooms.get(room.getId());
+        if (settled != null) {
             settledRooms.put(room.getId(), new SettledRoom(settled.restrictions, room.getCurrentFrontier()));
             context.scheduler().scheduleAction(0, () -> {
                 if (!room.isDeleted()) {

@@ -11,7 +11,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 0 sets a topic while server 1 is cut off. A rebuild destroys an ancestor of it, and server 2 returns both later. */
 class LateMemberErasureTest {
@@ -62,15 +61,26 @@ class LateMemberErasureTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a rebuild applies a redaction although a demotion behind the same gap has canceled it",
-            withExceptions = AssertionError.class)
     void originalWhoseRedactionADemotionCanceledKeepsItsText() {
         fixture.splitNetwork(2);
         setModeratorLevel(0);
         fixture.redactEvent(2, originalId);
 
         assertTextSurvivesRebuild();
+    }
+
+    @Test
+    void originalWhoseRedactionHoldsIsErasedAfterTheQuarantine() {
+        fixture.awaitEvent(0, fixture.redactEvent(2, originalId));
+        fixture.getServer(2).kill();
+        exemptEvents();
+
+        rebuildServer();
+        startLateMember();
+        fixture.listEventIds(0).forEach(simulation.checker.erasures::exemptEvent);
+        simulation.runFor(Duration.ofMinutes(4).toMillis());
+
+        assertThat(List.of(0, 1, 2)).allMatch(index -> fixture.isErased(index, originalId));
     }
 
     private void assertTextSurvivesRebuild() {
@@ -84,6 +94,9 @@ class LateMemberErasureTest {
         startLateMember();
 
         assertThat(List.of(0, 1, 2)).noneMatch(index -> fixture.isErased(index, originalId));
+        Room room = fixture.getRoom(0);
+        assertThat(server.getProcess().getView(room).isShownInFull(room.findPosition(originalId)))
+                .isTrue();
     }
 
     private void rebuildServer() {
