@@ -6,12 +6,12 @@ import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** Runs jobs in turns, one slice each, in at most a quarter of the event loop's time. A full disk pauses them. */
-final class BackgroundJobs {
+public final class BackgroundJobs {
     private static final int PAUSE_FACTOR = 3;
     private static final long FULL_DISK_RETRY_MILLIS = 1000;
 
     /** Work that takes a few milliseconds a slice. Equal jobs share one turn. */
-    interface Job {
+    public interface Job {
         /** Returns whether more work may remain. */
         boolean runSlice();
     }
@@ -28,7 +28,7 @@ final class BackgroundJobs {
         alarm = new Alarm(scheduler, this::runNextSlice);
     }
 
-    void addJob(Job job) {
+    public void addJob(Job job) {
         jobs.add(job);
         alarm.wakeAt(nextSliceMillis);
     }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * for the {@link TopLevelServers}, after the quarantine, and once the requester holds every demotion that the origin holds.
  * After their {@linkplain TopLevelTimeouts timeout} it signs for any member, but only for a redaction that it holds.
  */
-final class ProofSigner {
+public final class ProofSigner {
     /** A requester of an earlier release cancels a request up to 1 s after it has stored the demotion. */
     private static final long REEVALUATION_MILLIS = 1500;
 
@@ -175,7 +175,7 @@ final class ProofSigner {
         return createReceipt(request, true, ErasureProof.signErasure(context.identity(), target.origin(), target.id()));
     }
 
-    boolean maySign(Room room, StoredEvent target) {
+    public boolean maySign(Room room, StoredEvent target) {
         return target.isErasable()
                 && target.hasVerifiableRemnant()
                 && ErasureProof.maySign(
@@ -183,7 +183,7 @@ final class ProofSigner {
     }
 
     /** Erases this server's copy of {@code target}, and queues the proof for an erasure event. Requires {@link #maySign}. */
-    ErasureProof eraseOwnEvent(Room room, StoredEvent target) {
+    public ErasureProof eraseOwnEvent(Room room, StoredEvent target) {
         ErasureProof proof = ErasureProof.signErasure(
                 context.identity(), room.getOrigin(target).getCertificate().key(), target.getId());
         room.eraseContent(target.getPosition(), proof);

@@ -23,6 +23,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.ReportedRedactions;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.migration.ReportMigration;
 import org.dunmore.weft.federation.pull.PullTarget;
 import org.dunmore.weft.federation.pull.PullTopic;
 import org.dunmore.weft.federation.pull.Pulls;

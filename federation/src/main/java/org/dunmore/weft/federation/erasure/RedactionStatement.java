@@ -14,13 +14,13 @@ import org.dunmore.weft.core.crypto.ServerIdentity;
  * @param redactedWords the events that a redaction hides
  * @param restoredWords the events of the member's earlier statements whose redactions are canceled
  */
-record RedactionStatement(List<Long> redactedWords, List<Long> restoredWords) {
+public record RedactionStatement(List<Long> redactedWords, List<Long> restoredWords) {
     static final int MAX_WORD_COUNT = 2048;
 
     private static final byte[] SIGNATURE_CONTEXT = "weft redaction report v1\0".getBytes(UTF_8);
 
     /** Skips the signature, because the connection or the bundle has authenticated the member. */
-    static RedactionStatement read(ByteReader in) {
+    public static RedactionStatement read(ByteReader in) {
         RedactionStatement statement = new RedactionStatement(
                 in.readList(MAX_WORD_COUNT, "redacted count", ByteReader::readLong),
                 in.readList(MAX_WORD_COUNT, "restored count", ByteReader::readLong));

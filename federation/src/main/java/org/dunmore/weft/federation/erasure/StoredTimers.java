@@ -15,7 +15,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
  * Timers of running time, which is the sum of the monotonic time of all processes on this store. A timer is a row whose
  * value is the running time at its start. A row with a value of any other length is a stopped timer.
  */
-final class StoredTimers {
+public final class StoredTimers {
     /** The interval doubles after each start, so a crash loses at most half of a run, and at most the longest interval. */
     private static final long MIN_SAVE_INTERVAL_MILLIS = 1000;
 
@@ -52,7 +52,7 @@ final class StoredTimers {
     }
 
     /** Returns the running time since the start of the timer {@code key}, and starts it if it is stopped or absent. */
-    long measureElapsedMillis(byte[] key) {
+    public long measureElapsedMillis(byte[] key) {
         resetAfterLoss();
         long runningMillis = getRunningMillis();
         byte[] value = store.get(key);
@@ -67,7 +67,7 @@ final class StoredTimers {
     }
 
     /** Sets the timer {@code key} as if it had started {@code ageMillis} ago. */
-    void startTimer(byte[] key, long ageMillis) {
+    public void startTimer(byte[] key, long ageMillis) {
         store.put(
                 key, new ByteWriter().writeLong(getRunningMillis() - ageMillis).toByteArray());
         saveClock();
@@ -75,7 +75,7 @@ final class StoredTimers {
     }
 
     /** Returns the running time since the start of the running timer {@code key}, including that before a data loss. */
-    long getAgeMillis(byte[] key) {
+    public long getAgeMillis(byte[] key) {
         return getRunningMillis() - ByteReader.getLong(requireNonNull(store.get(key)), 0);
     }
 
@@ -84,7 +84,7 @@ final class StoredTimers {
         return value != null && value.length == Long.BYTES;
     }
 
-    void stopTimer(byte[] key) {
+    public void stopTimer(byte[] key) {
         if (isRunning(key)) {
             store.put(key, new byte[0]);
         }

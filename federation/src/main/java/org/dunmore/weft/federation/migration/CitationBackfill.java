@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.media;
+package org.dunmore.weft.federation.migration;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,7 +14,7 @@ import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 
 /** Reads the events of an earlier release once more, because it indexed no inline image, and only eight files of an event. */
-final class CitationBackfill {
+public final class CitationBackfill {
     private static final int MAX_EVENTS_PER_SLICE = 1024;
     private static final int MAX_CITING_EVENTS_PER_SLICE = 32;
     private static final long PAUSE_MILLIS = 10;
@@ -25,20 +25,21 @@ final class CitationBackfill {
     private final BiConsumer<Room, StoredEvent> indexer;
     private final Alarm alarm;
 
-    CitationBackfill(NodeContext context, BooleanSupplier storageAvailable, BiConsumer<Room, StoredEvent> indexer) {
+    public CitationBackfill(
+            NodeContext context, BooleanSupplier storageAvailable, BiConsumer<Room, StoredEvent> indexer) {
         this.context = context;
         this.storageAvailable = storageAvailable;
         this.indexer = indexer;
         alarm = new Alarm(context.scheduler(), this::indexSlice);
     }
 
-    static List<Room> listUnindexedRooms(NodeContext context) {
+    public static List<Room> listUnindexedRooms(NodeContext context) {
         return context.rooms().getRooms().stream()
                 .filter(room -> context.store().get(Table.CITATION_BACKFILL.createKey(room.getNumber())) != null)
                 .toList();
     }
 
-    void startBackfill() {
+    public void startBackfill() {
         byte[] markerKey = Table.CITATION_BACKFILL.createKey();
         if (context.store().get(markerKey) == null) {
             context.rooms().getRooms().forEach(room -> storeUnreadLength(room, room.getLength()));

@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.migration;
 
 import java.util.Base64;
 import java.util.function.BiConsumer;
@@ -10,19 +10,20 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.erasure.RedactionStatement;
 import org.dunmore.weft.federation.pull.PullTarget;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads once the statements that data format 8 kept in this server's erasure events at the end of a room's log. */
-final class ReportMigration {
+public final class ReportMigration {
     private static final byte[] MARKER_KEY = Table.EARLIER_REDACTIONS_QUEUED.createKey(2);
     private static final String PROPERTY = "redactions";
 
     private ReportMigration() {}
 
     /** {@code visitor} receives the statements of each room in the order of their events. */
-    static void readStatements(NodeContext context, BiConsumer<PullTarget, RedactionStatement> visitor) {
+    public static void readStatements(NodeContext context, BiConsumer<PullTarget, RedactionStatement> visitor) {
         if (context.store().get(MARKER_KEY) != null) {
             return;
         }

@@ -1,9 +1,10 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.retention;
 
 import java.util.List;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.erasure.StoredTimers;
 
 /** Upper bounds on when events arrived here. A <em>mark</em> is a timer that started when a room's log had some length. */
 record ArrivalTimes(KeyValueStore store, StoredTimers timers) {

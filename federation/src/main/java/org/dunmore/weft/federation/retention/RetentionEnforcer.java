@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.retention;
 
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +26,9 @@ import org.dunmore.weft.core.view.ExpiredEvents;
 import org.dunmore.weft.core.view.RetentionPolicies;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.erasure.BackgroundJobs;
+import org.dunmore.weft.federation.erasure.ProofSigner;
+import org.dunmore.weft.federation.erasure.StoredTimers;
 import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -36,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Applies {@code m.room.retention} (docs/reference/retention.md): it hides the messages that arrived more than {@code max_lifetime}
  * of running time ago, and later erases this server's own.
  */
-final class RetentionEnforcer {
+public final class RetentionEnforcer {
     /** How much longer an erasure waits for a member that is unreachable. */
     private static final long OUTAGE_TIMEOUT_MILLIS = Duration.ofDays(30).toMillis();
 
@@ -78,7 +81,7 @@ final class RetentionEnforcer {
     private final long startMillis;
     private final Map<Room, LimitedRoom> limitedRooms = new HashMap<>();
 
-    RetentionEnforcer(
+    public RetentionEnforcer(
             NodeContext context,
             RoomGateway gateway,
             Function<Room, RoomView> views,
@@ -100,7 +103,7 @@ final class RetentionEnforcer {
     }
 
     /** Hides the messages that had expired before the start, before it returns. */
-    void startEnforcing() {
+    public void startEnforcing() {
         context.rooms().addDeletionListener(room -> {
             replicatedExpiries.deleteIgnoredPolicies(room.getId());
             if (limitedRooms.remove(room) != null) {

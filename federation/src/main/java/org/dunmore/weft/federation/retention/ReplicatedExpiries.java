@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.retention;
 
 import java.util.LinkedHashMap;
 import java.util.List;

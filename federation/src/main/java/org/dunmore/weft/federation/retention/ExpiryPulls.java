@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.retention;
 
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Asks members before a join which messages have expired there (docs/reference/retention.md). An answer hides a message only if
  * its timestamp is a lifetime old too, so neither a hostile member nor a wrong clock alone hides one early. It erases nothing.
  */
-final class ExpiryPulls implements PullTopic {
+public final class ExpiryPulls implements PullTopic {
     private static final int MAX_SOURCE_COUNT = 3;
     private static final int MAX_TIP_COUNT = 256;
     private static final int MAX_ORIGIN_COUNT = 8192;
@@ -51,7 +51,7 @@ final class ExpiryPulls implements PullTopic {
     /** {@code completion} completes at the first answer. */
     private record Request(List<EventId> tipIds, long wallMillis, CompletableFuture<Void> completion) {}
 
-    ExpiryPulls(NodeContext context, Pulls pulls, Function<Room, RoomView> views, RetentionEnforcer enforcer) {
+    public ExpiryPulls(NodeContext context, Pulls pulls, Function<Room, RoomView> views, RetentionEnforcer enforcer) {
         this.context = context;
         this.pulls = pulls;
         this.views = views;
@@ -59,7 +59,7 @@ final class ExpiryPulls implements PullTopic {
     }
 
     /** Completes at the first answer of a member among {@code connections}, after a timeout, or at once if none is needed. */
-    CompletableFuture<Void> fetchExpiry(RoomId roomId, List<Connection> connections) {
+    public CompletableFuture<Void> fetchExpiry(RoomId roomId, List<Connection> connections) {
         Room room = context.rooms().findRoom(roomId);
         if (room == null || !needsExpiry(room)) {
             return CompletableFuture.completedFuture(null);
@@ -124,7 +124,7 @@ final class ExpiryPulls implements PullTopic {
     }
 
     /** Returns the last expired sequence of each origin of {@code room}, among the ancestors of {@code tipIds}. */
-    byte[] encodeExpiry(@Nullable Room room, List<EventId> tipIds) {
+    public byte[] encodeExpiry(@Nullable Room room, List<EventId> tipIds) {
         Map<ServerKey, Integer> sequences = new LinkedHashMap<>();
         if (room != null && enforcer.getLifetimeMillis(room) > 0) {
             EventSet past = computeCausalPast(room, tipIds);
@@ -158,7 +158,7 @@ final class ExpiryPulls implements PullTopic {
     }
 
     /** Applies the result of {@link #encodeExpiry} from a bundle whose packs this server has just imported for a join. */
-    void applyBundleExpiry(Room room, String writerName, byte[] expiry) {
+    public void applyBundleExpiry(Room room, String writerName, byte[] expiry) {
         if (room.getServers().isJoined(writerName) && needsExpiry(room)) {
             try {
                 hideMessages(

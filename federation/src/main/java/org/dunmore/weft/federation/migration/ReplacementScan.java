@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.migration;
 
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
@@ -8,10 +8,11 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.erasure.BackgroundJobs;
 import org.dunmore.weft.federation.runtime.NodeContext;
 
 /** Finds the {@link Replacement}s that an earlier release stored without reading them. It runs once, and a crash repeats it. */
-final class ReplacementScan implements BackgroundJobs.Job {
+public final class ReplacementScan implements BackgroundJobs.Job {
     private static final int EVENTS_PER_SLICE = 1024;
     private static final byte[] MARKER_KEY = Table.EARLIER_REDACTIONS_QUEUED.createKey(1);
 
@@ -27,7 +28,7 @@ final class ReplacementScan implements BackgroundJobs.Job {
     }
 
     /** {@code visitor} receives each erasure event that states a replacement. */
-    static void startScan(NodeContext context, BackgroundJobs jobs, BiConsumer<Room, StoredEvent> visitor) {
+    public static void startScan(NodeContext context, BackgroundJobs jobs, BiConsumer<Room, StoredEvent> visitor) {
         if (context.store().get(MARKER_KEY) == null) {
             ReplacementScan scan = new ReplacementScan(context, visitor);
             // A new data directory gets its marker in the first commit.

@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.retention;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -8,6 +8,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedArrival;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.erasure.BackgroundJobs;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 

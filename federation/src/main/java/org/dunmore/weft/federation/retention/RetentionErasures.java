@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.retention;
 
 import java.util.Arrays;
 import java.util.HashSet;
@@ -14,6 +14,8 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.erasure.BackgroundJobs;
+import org.dunmore.weft.federation.erasure.ProofSigner;
 import org.dunmore.weft.federation.runtime.NodeContext;
 
 /**
