@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -98,6 +99,20 @@ record ChunkIndex(KeyValueStore store) {
     /** Returns whether the log has events of the room that no member has confirmed. Those need not be on this disk. */
     boolean isUnconfirmed(RoomId roomId) {
         return store.get(createUnconfirmedKey(roomId)) != null;
+    }
+
+    /** Returns the last event of the room's chunks in the log, or null if the room is confirmed or that event is unknown. */
+    @Nullable
+    EventId findLastArchivedId(RoomId roomId) {
+        byte[] value = store.get(createUnconfirmedKey(roomId));
+        return value == null || value.length == 0 ? null : EventId.read(new ByteReader(value));
+    }
+
+    /** Marks the room as unconfirmed, with {@code eventId} as the last event of its chunks. */
+    void setLastArchivedId(RoomId roomId, EventId eventId) {
+        if (!eventId.equals(findLastArchivedId(roomId))) {
+            store.put(createUnconfirmedKey(roomId), eventId.toBytes());
+        }
     }
 
     void setUnconfirmed(RoomId roomId, boolean isUnconfirmed) {

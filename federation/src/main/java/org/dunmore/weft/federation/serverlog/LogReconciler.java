@@ -193,11 +193,11 @@ final class LogReconciler {
         }
     }
 
-    /** Returns null if nothing remains to be fetched, because other replicas have delivered the same versions. */
-    LogMessage.@Nullable Fetch createFetch(int maxBytes) {
+    /** Returns null if nothing below {@code endId} remains to be fetched, also because other replicas have delivered the same versions. */
+    LogMessage.@Nullable Fetch createFetch(int maxBytes, RecordId endId) {
         List<RecordId> ids = new ArrayList<>();
         Iterator<Map.Entry<RecordId, Long>> entries =
-                unfetchedDigests.entrySet().iterator();
+                unfetchedDigests.headMap(endId).entrySet().iterator();
         while (entries.hasNext() && ids.size() < Math.min(LogMessage.MAX_RECORD_COUNT, maxBytes / 256)) {
             Map.Entry<RecordId, Long> entry = entries.next();
             if (isCurrent(entry.getKey(), entry.getValue())) {

@@ -65,6 +65,9 @@ final class Replica {
         /** Returns false while another replica is probably delivering the same records. */
         boolean mayFetch(Peer source);
 
+        /** Returns the exclusive upper bound of the records for which the disk has space. */
+        RecordId getStorableEndId();
+
         /** Returns whether every deleted record has its replacement in the log. */
         boolean mayDelete();
 
@@ -532,7 +535,7 @@ final class Replica {
         LogMessage.Request request =
                 !wroteLast && reconciler.getMergedEndId().isUploadChunk() ? createWrite(reconciler) : null;
         if (request == null && owner.mayFetch(peer)) {
-            request = reconciler.createFetch(channel.getBatchBytes());
+            request = reconciler.createFetch(channel.getBatchBytes(), owner.getStorableEndId());
         }
         // Writes and comparisons alternate, so that neither starves the other.
         if (request == null && !wroteLast) {

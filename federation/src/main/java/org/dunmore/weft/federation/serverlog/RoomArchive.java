@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.EvictedContentException;
@@ -119,6 +120,14 @@ final class RoomArchive {
         });
         context.rooms().addAppendListener(this::handleAppended);
         context.rooms().addDeletionListener(this::handleDeleted);
+        // Two histories of one disk have different last events. The empty value means that the last event is unknown.
+        context.store()
+                .setResolver(
+                        Table.UNCONFIRMED_ROOMS,
+                        conflict -> conflict.preferred() == null || conflict.other() == null
+                                ? conflict.preferred()
+                                : new byte[0]);
+
         context.rooms().addErasureListener((room, position, _) -> handleErased(room, position));
         context.rooms().getRooms().forEach(this::handleAppended);
         // Data format 8 did not mark its tails.
@@ -178,6 +187,13 @@ final class RoomArchive {
     boolean mayHaveOnlyCopy(RoomId roomId) {
         return index.isUnconfirmed(roomId)
                 || (!storageAvailable.getAsBoolean() && getUnimportedRoomIds().contains(roomId));
+    }
+
+    /** Returns whether the room is unconfirmed, and this disk lacks the last event of its chunks or cannot identify it. */
+    boolean mayLackArchivedEvents(RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        EventId lastId = index.findLastArchivedId(roomId);
+        return index.isUnconfirmed(roomId) && (room == null || lastId == null || room.findPosition(lastId) < 0);
     }
 
     private Set<RoomId> getUnimportedRoomIds() {
@@ -446,8 +462,12 @@ final class RoomArchive {
             context.rooms().deleteTombstone(room.getId());
         }
         quota.chargeWrites(account, () -> {
-            index.setUnconfirmed(room.getId(), true);
             writeChunk(room, startPosition, limitPosition);
+            if (!(mayLackChunks.getAsBoolean() && mayLackArchivedEvents(room.getId()))) {
+                index.setLastArchivedId(
+                        room.getId(),
+                        room.getEvent(index.getEndPosition(room) - 1).getId());
+            }
         });
         return true;
     }

@@ -64,6 +64,9 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     private static final long MAX_WAIT_MILLIS = 60_000;
 
+    /** A full disk fetches rows until it has merged this much, because they name the rooms that must wait for chunks. */
+    private static final long MAX_FULL_DISK_ROW_BYTES = 4L << 20;
+
     private final NodeContext context;
     private final Scheduler scheduler;
     private final ReplicatedStore store;
@@ -117,6 +120,9 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private long nextSelectionMillis = Scheduler.DISTANT_PAST;
     private long lastConnectedMillis = Scheduler.DISTANT_PAST;
     private long nextCheckMillis;
+
+    /** The size of the records merged since the disk last had space. */
+    private long fullDiskRowBytes;
 
     public ServerLog(
             NodeContext context, PeerManager peers, Replicator replicator, Outbox outbox, RoomRecovery recovery) {
@@ -215,8 +221,9 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     @Override
     public boolean isRoomReady(RoomId roomId) {
-        return areRoomsReady()
-                || (!isSearching() && !awaitsAnyReplica(true) && archive.isUnaffectedByPausedImport(roomId));
+        return !awaitsUnfetchedChunks(roomId)
+                && (areRoomsReady()
+                        || (!isSearching() && !awaitsAnyReplica(true) && archive.isUnaffectedByPausedImport(roomId)));
     }
 
     @Override
@@ -383,10 +390,24 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
      */
     private boolean awaitsImport(RoomId roomId) {
         return archive.isImportingTail(roomId)
+                || awaitsUnfetchedChunks(roomId)
                 || (recovery.isLossSuspected() && awaitsAnyReplica(false))
                 || ((hasImportWork() || (recovery.isLossSuspected() && awaitsAnyReplica(true)))
                         && archive.mayHaveOnlyCopy(roomId)
                         && !isRoomReady(roomId));
+    }
+
+    /**
+     * Returns whether a full disk keeps a connected replica from returning what may be the room's only copy. Record IDs are
+     * opaque, so this holds for every room until the replica's rows are merged.
+     */
+    private boolean awaitsUnfetchedChunks(RoomId roomId) {
+        return !peers.isStorageAvailable()
+                && recovery.isLossSuspected()
+                && replicas.values().stream()
+                        .anyMatch(replica -> replica.peer.isConnected()
+                                && replica.hasUnfetchedRecords()
+                                && replica.isReturning(archive.mayLackArchivedEvents(roomId)));
     }
 
     private boolean hasImportWork() {
@@ -461,7 +482,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         boolean plausible = recovery.isLossSuspected()
                 || startedWithoutReplicas
                 || (roster.containsPeer(replica.peer) && replica.hasUnfetchedRecords());
-        // A full disk fetches nothing, so both timeouts restart once there is space.
+        // A full disk fetches no chunks, so both timeouts restart once there is space.
         long resumeMillis = peers.isStorageAvailable() ? lastFullMillis : Scheduler.DISTANT_PAST;
         long deadlineMillis = Math.min(
                 Math.max(replica.getLastDeliveryMillis(), resumeMillis) + DELIVERY_TIMEOUT_MILLIS,
@@ -651,6 +672,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         @Override
         public boolean mergeRecord(Peer source, LogRecord record) {
             lastSource = source;
+            byte[] value = record.value();
+            int byteCount = record.key().length + (value == null ? 0 : value.length);
+            fullDiskRowBytes = peers.isStorageAvailable() ? 0 : fullDiskRowBytes + byteCount;
+
             if (!store.mergeRecord(record)) {
                 return false;
             }
@@ -668,11 +693,17 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
         @Override
         public boolean mayFetch(Peer source) {
-            return peers.isStorageAvailable()
-                    && (!source.isShared()
-                            || replicas.values().stream()
-                                    .noneMatch(replica ->
-                                            replica.isFetchingSince(scheduler.getNow() - EXCLUSIVE_FETCH_MILLIS)));
+            return !source.isShared()
+                    || replicas.values().stream()
+                            .noneMatch(replica -> replica.isFetchingSince(scheduler.getNow() - EXCLUSIVE_FETCH_MILLIS));
+        }
+
+        @Override
+        public RecordId getStorableEndId() {
+            if (peers.isStorageAvailable()) {
+                return RecordId.END;
+            }
+            return fullDiskRowBytes < MAX_FULL_DISK_ROW_BYTES ? RecordId.FIRST_CHUNK : RecordId.HEADER;
         }
 
         @Override

@@ -282,9 +282,6 @@ class SoleRoomCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a full disk fetches no chunks, and only a chunk on this disk makes its room wait",
-            withExceptions = AssertionError.class)
     void roomWaitsForATailThatAFullDiskCannotFetch() {
         Fixture fixture = createReplicatedFixture();
         EventId lastId = restoreBeforeTail(fixture, false);
@@ -296,6 +293,29 @@ class SoleRoomCopyTest {
                         || !server.getNode().getRecovery().isServing(fixture.roomId()))
                 .as("the room has its tail, or waits")
                 .isTrue();
+        server.getProcess().setStorageAvailable(true);
+        assertTailIsImportedWhenServed(fixture, lastId);
+    }
+
+    @Test
+    void fullDiskServesOnlyTheRoomsThatHaveTheirLastArchivedEvent() {
+        Fixture fixture = createReplicatedFixture();
+        RoomId soleRoomId = simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
+        RoomId unchangedRoomId = simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        simulation.awaitResult(simulation.getUser(0).sendMessages(soleRoomId, 100, 100));
+        simulation.runFor(120_000);
+        fixture.restartServer(0, restored -> restored.restoreBackup(backup));
+
+        server.getProcess().setStorageAvailable(false);
+        simulation.runFor(120_000);
+
+        assertThat(owner.getLog().isRoomReady(soleRoomId)).isFalse();
+        assertThat(owner.getLog().isRoomReady(unchangedRoomId)).isTrue();
+        assertThat(server.getNode().getRecovery().isServing(fixture.roomId())).isTrue();
+        server.getProcess().setStorageAvailable(true);
+        simulation.runUntil(() -> owner.getLog().isRoomReady(soleRoomId), 60_000, () -> "the room still waits");
     }
 
     @Test
