@@ -7,9 +7,10 @@
 - **Test.** `SoleRoomCopyTest.sharedRoomWaitsUntilThePausedImportOfItsTailHasEnded`, and the tester's script after a restore and after a wipe.
 - **Cost.** Such a room gets 503 until there is space. So does one whose tail awaits a member, if the import of another room is paused. A pause reads the waiting chunks of a restore once.
 
-## Still open: a tail that is only on the replica
+## A tail that is only on the replica
 
-- **How it shows.** A full disk fetches no records. If it fills before a room's chunks arrive, the room is served without them, as if the replica were unreachable. Nothing is lost: they return once there is space.
-- **Cause.** A replica lists opaque record IDs, so the server cannot tell which rooms have chunks there.
-- **Why it is not fixed.** The only rule without a new format is that every room waits. That would end all reads on a full disk after a loss, which the reserve exists to allow. It was not tried.
-- **Test.** `SoleRoomCopyTest.roomWaitsForATailThatAFullDiskCannotFetch` is expected to fail.
+- **How it showed.** A full disk fetched no records. If it filled before a room's chunks arrived, the room was served without them (DATA-63).
+- **Cause.** A replica lists opaque record IDs, so the server could not tell which rooms have chunks there.
+- **Fix.** A full disk fetches up to 4 MiB of rows. The row in `UNCONFIRMED_ROOMS` now holds the last event of the room's chunks, and a room that lacks that event waits.
+- **Test.** `SoleRoomCopyTest.roomWaitsForATailThatAFullDiskCannotFetch` and `fullDiskServesOnlyTheRoomsThatHaveTheirLastArchivedEvent`, in the simulator only.
+- **Cost.** Each new chunk rewrites that row. A row without an event makes its room wait although the room may be whole: one from data format 8, or the merge of two concurrent versions.

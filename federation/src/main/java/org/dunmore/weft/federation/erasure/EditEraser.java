@@ -11,8 +11,9 @@ import org.dunmore.weft.core.view.RedactionScan;
 import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RelationIndex;
 import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.salvage.EventReissuer;
+import org.dunmore.weft.federation.salvage.ReissueReview;
 import org.jspecify.annotations.Nullable;
 
 /** Erases the edits of each erased message of this server, because they repeat its text. */

@@ -29,6 +29,7 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.salvage.SalvageImporter;
 import org.dunmore.weft.federation.wire.Message.InviteDecline;
 import org.dunmore.weft.federation.wire.Message.RecoveryMessage;
 import org.dunmore.weft.federation.wire.Message.RoomList;
@@ -548,7 +549,7 @@ public final class RoomRecovery implements RecoveryGate {
         return scheduler.getNow() - startMillis;
     }
 
-    void setSalvageImporter(SalvageImporter importer) {
+    public void setSalvageImporter(SalvageImporter importer) {
         salvageImporter = importer;
     }
 
@@ -559,7 +560,7 @@ public final class RoomRecovery implements RecoveryGate {
     }
 
     /** Returns whether the room's members and {@code serverNames} have returned all that they hold, or have timed out. */
-    boolean hasComparedHolders(Room room, Set<String> serverNames) {
+    public boolean hasComparedHolders(Room room, Set<String> serverNames) {
         return !waiting
                 && scheduler.getNow() >= directoryDeadlineMillis
                 && (uncomparedPeers.hasTimedOut()

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A tag is two words. The second is the event's sequence and 32 bits of its ID, masked by the transaction's keyed hash.
  * The first is another part of that hash, masked by the keyed hash of the second. So a holder can neither read nor alter it.
  */
-final class TransactionBackup {
+public final class TransactionBackup {
     static final int TAGS_PER_SECOND = 200;
 
     private static final int BURST_TAG_COUNT = 4096;
@@ -368,7 +368,7 @@ final class TransactionBackup {
     }
 
     /** Copies the tags that no peer may hold. Those without a room count as recovered at the next start. */
-    static void salvageTags(KeyValueStore source, KeyValueStore target) {
+    public static void salvageTags(KeyValueStore source, KeyValueStore target) {
         source.copyPrefix(Table.RECOVERED_TAGS.createKey(), target);
         Long lastNumber =
                 target.findLast(createRowKey(0), createRowKey(Long.MAX_VALUE), (key, _) -> ByteReader.getLong(key, 1));

@@ -29,10 +29,10 @@ import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.erasure.BackgroundJobs;
 import org.dunmore.weft.federation.erasure.ProofSigner;
 import org.dunmore.weft.federation.erasure.StoredTimers;
-import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.salvage.EventReissuer;
 import org.jspecify.annotations.Nullable;
 
 /**

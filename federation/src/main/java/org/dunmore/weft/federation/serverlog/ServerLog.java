@@ -31,10 +31,10 @@ import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
-import org.dunmore.weft.federation.recovery.SalvageImporter;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.salvage.SalvageImporter;
 import org.dunmore.weft.federation.wire.LogMessage;
 import org.jspecify.annotations.Nullable;
 

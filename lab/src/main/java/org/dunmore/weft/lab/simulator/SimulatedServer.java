@@ -17,7 +17,7 @@ import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.archive.ArchiveSettings;
 import org.dunmore.weft.federation.recovery.DataLoss;
-import org.dunmore.weft.federation.recovery.SalvagedEvents;
+import org.dunmore.weft.federation.salvage.SalvagedEvents;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: its configuration, clock and disk, and the process that runs on it. Settings apply at the next start. */

@@ -21,7 +21,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.archive.ArchiveSettings;
 import org.dunmore.weft.federation.archive.EvictionReport;
 import org.dunmore.weft.federation.recovery.DamageReport;
-import org.dunmore.weft.federation.recovery.SalvagedEvents;
+import org.dunmore.weft.federation.salvage.SalvagedEvents;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

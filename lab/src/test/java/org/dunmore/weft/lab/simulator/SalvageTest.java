@@ -12,7 +12,7 @@ import org.dunmore.weft.core.graph.SalvagedEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.recovery.SalvagedEvents;
+import org.dunmore.weft.federation.salvage.SalvagedEvents;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

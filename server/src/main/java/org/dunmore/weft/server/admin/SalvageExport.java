@@ -9,7 +9,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.SalvagedEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.Contents;
-import org.dunmore.weft.federation.recovery.SalvagedEvents;
+import org.dunmore.weft.federation.salvage.SalvagedEvents;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;

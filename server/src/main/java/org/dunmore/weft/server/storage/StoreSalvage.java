@@ -20,7 +20,7 @@ import org.dunmore.weft.core.graph.LogSalvage;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.receipt.ReceiptCopies;
-import org.dunmore.weft.federation.recovery.SalvagedEvents;
+import org.dunmore.weft.federation.salvage.SalvagedEvents;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Converts the rows of the tables that declare {@link Table.Restore#SALVAGE}, for a rebuild or a restore. */

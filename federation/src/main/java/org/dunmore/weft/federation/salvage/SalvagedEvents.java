@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.recovery;
+package org.dunmore.weft.federation.salvage;
 
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +22,8 @@ import org.dunmore.weft.core.graph.SalvagedEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.media.CitationSalvage;
+import org.dunmore.weft.federation.recovery.DamageReport;
+import org.dunmore.weft.federation.recovery.TransactionBackup;
 import org.jspecify.annotations.Nullable;
 
 /**

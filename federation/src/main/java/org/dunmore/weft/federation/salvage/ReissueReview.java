@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.salvage;
 
 import static java.util.Objects.requireNonNull;
 
@@ -22,7 +22,8 @@ import org.dunmore.weft.core.view.RelationIndex;
 import org.dunmore.weft.core.view.Replacements;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
-import org.dunmore.weft.federation.recovery.EventReissuer;
+import org.dunmore.weft.federation.erasure.BackgroundJobs;
+import org.dunmore.weft.federation.erasure.ProofSigner;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Writes the events that reissued events need, once their room has recovered: the {@link Replacement}s, the last edit of a
  * returned message, and the {@linkplain SupersededState repair} after returned state events.
  */
-final class ReissueReview {
+public final class ReissueReview {
     private static final long REVIEW_DELAY_MILLIS = 500;
 
     private final NodeContext context;
@@ -41,7 +42,7 @@ final class ReissueReview {
     private final BackgroundJobs jobs;
     private final Map<Room, RoomReview> reviews = new HashMap<>();
 
-    ReissueReview(
+    public ReissueReview(
             NodeContext context,
             RoomGateway gateway,
             Function<Room, RoomView> views,
@@ -69,7 +70,7 @@ final class ReissueReview {
     }
 
     /** Call it when an original, a copy, an edit of an original or the row that links them may have appeared. */
-    void requestReview(Room room) {
+    public void requestReview(Room room) {
         RoomReview review = reviews.computeIfAbsent(room, RoomReview::new);
         review.isRequested = true;
         review.erasedStateCount = 0;

@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.recovery;
+package org.dunmore.weft.federation.salvage;
 
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,6 +16,8 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.recovery.DamageReport;
+import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +140,7 @@ public final class SalvageImporter {
     }
 
     /** Returns whether an answer about the room, or about all rooms if it is null, could contradict an event on this disk. */
-    boolean blocksAnswers(@Nullable RoomId roomId) {
+    public boolean blocksAnswers(@Nullable RoomId roomId) {
         if (roomId == null) {
             return !unvisitedRoomIds.isEmpty();
         }
@@ -148,7 +150,7 @@ public final class SalvageImporter {
     }
 
     /** Returns whether events have yet to enter the room, or any room if it is null. One without its create event has none. */
-    boolean hasPendingEvents(@Nullable RoomId roomId) {
+    public boolean hasPendingEvents(@Nullable RoomId roomId) {
         return roomId == null
                 ? !unvisitedRoomIds.isEmpty() || waitingRooms.keySet().stream().anyMatch(this::hasPendingEvents)
                 : unvisitedRoomIds.contains(roomId) || (waitingRooms.containsKey(roomId) && getRoomLength(roomId) > 0);

@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.recovery;
+package org.dunmore.weft.federation.salvage;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;

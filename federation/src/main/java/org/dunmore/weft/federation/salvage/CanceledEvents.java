@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.recovery;
+package org.dunmore.weft.federation.salvage;
 
 import java.util.HashMap;
 import java.util.HashSet;

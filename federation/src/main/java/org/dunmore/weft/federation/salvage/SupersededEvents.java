@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.salvage;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,8 +13,8 @@ import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.recovery.EventReissuer;
-import org.dunmore.weft.federation.recovery.SalvagedEvents;
+import org.dunmore.weft.federation.erasure.BackgroundJobs;
+import org.dunmore.weft.federation.erasure.ProofSigner;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Erases a message that {@link EventReissuer} has sent again, if it returns after all, from a backup or a late member. It
  * would otherwise be shown twice, and outlast a redaction of its copy.
  */
-final class SupersededEvents implements BackgroundJobs.Job {
+public final class SupersededEvents implements BackgroundJobs.Job {
     private static final int EVENTS_PER_SLICE = 16;
 
     private final NodeContext context;
@@ -41,7 +41,8 @@ final class SupersededEvents implements BackgroundJobs.Job {
     }
 
     /** Erases the held ones before the server answers, and the others when events of this server, or the rows that name them, return. */
-    static void startErasing(NodeContext context, ProofSigner signer, ReissueReview review, BackgroundJobs jobs) {
+    public static void startErasing(
+            NodeContext context, ProofSigner signer, ReissueReview review, BackgroundJobs jobs) {
         Runnable pass = () -> context.rooms()
                 .getRooms()
                 .forEach(room -> new SupersededEvents(context, signer, review, room).eraseHeldEvents());

@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.salvage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -20,9 +20,8 @@ import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.LevelEntry;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.federation.erasure.ReissueConflicts.Change;
-import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.salvage.ReissueConflicts.Change;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 

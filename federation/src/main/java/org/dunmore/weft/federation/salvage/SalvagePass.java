@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.recovery;
+package org.dunmore.weft.federation.salvage;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +23,7 @@ import org.dunmore.weft.core.graph.SalvagedExpiry;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;

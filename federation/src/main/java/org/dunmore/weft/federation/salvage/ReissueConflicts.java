@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.erasure;
+package org.dunmore.weft.federation.salvage;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +26,6 @@ import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.Redactions;
 import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.federation.recovery.EventReissuer;
 import org.jspecify.annotations.Nullable;
 
 /**

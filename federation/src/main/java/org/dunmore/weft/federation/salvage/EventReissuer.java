@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.recovery;
+package org.dunmore.weft.federation.salvage;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -32,6 +32,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RetentionPolicies;
+import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
