@@ -124,7 +124,7 @@ public record ServerStatus(
                         .sorted(Comparator.comparing(PeerRow::name))
                         .toList(),
                 node.getRooms().getRooms().stream()
-                        .map(room -> describeRoom(room, node))
+                        .map(room -> describeRoom(room, context))
                         .toList(),
                 Stream.concat(throttledPeers, Stream.concat(suspensions, unprovenErasures))
                         .distinct()
@@ -192,7 +192,8 @@ public record ServerStatus(
                         .toList());
     }
 
-    private static RoomRow describeRoom(Room room, Node node) {
+    private static RoomRow describeRoom(Room room, AdminContext context) {
+        Node node = context.node();
         RoomGateway.RoomStatus status = node.getRoomStatus(room.getId());
         return new RoomRow(
                 room.getId().toString(),
@@ -201,7 +202,7 @@ public record ServerStatus(
                 room.getChains().getTips().size(),
                 status.pendingEventCount(),
                 status.memberServers().size(),
-                status.unreachableSince().size(),
+                Reachability.listOutages(context.server(), status).size(),
                 node.getSourceStatuses(room.getId()));
     }
 

@@ -24,6 +24,8 @@ class RetiredServerTest extends FederationFixture {
         waitUntil(() -> runOn("north", "overview").contains(" 0 unreachable"));
 
         assertThat(readUnreachableCount()).as("weft_peers_unreachable").isZero();
+        assertThat(federation.createAdminClient("north").get("/status").findValuesAsString("unreachable_server_count"))
+                .containsOnly("0");
         assertThat(new JsonClient(alice.baseUrl().replace("_matrix/client/v3", "_weft/client/v1"), alice.token())
                         .get("/rooms/" + roomId + "/status")
                         .path("unreachable"))

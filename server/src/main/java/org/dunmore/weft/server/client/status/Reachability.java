@@ -103,7 +103,7 @@ public final class Reachability {
     }
 
     /** Returns {@link RoomStatus#unreachableSince} without the revoked servers, which no heal brings back. */
-    static Map<String, Long> listOutages(ServerContext context, RoomStatus status) {
+    public static Map<String, Long> listOutages(ServerContext context, RoomStatus status) {
         Map<String, Long> outages = new HashMap<>(status.unreachableSince());
         outages.keySet().removeIf(context.gateway()::isServerRevoked);
         return outages;
