@@ -46,6 +46,9 @@ final class MemberCursor {
     /** The value of the row, -1 if there is none, or null before it has been read. */
     private @Nullable Integer storedLength;
 
+    /** Whether the member has said since its last tips that it does not hold the room, so that its receipts prove nothing. */
+    private boolean lacksRoom;
+
     private List<EventId> batchTips = List.of();
     private List<Integer> examinedPositions = List.of();
 
@@ -55,8 +58,8 @@ final class MemberCursor {
         this.peer = peer;
     }
 
-    int getDeliveredLength() {
-        return deliveredLength;
+    boolean isDelivered(int position) {
+        return position < deliveredLength && !lacksRoom;
     }
 
     int getQueuedLength() {
@@ -82,9 +85,16 @@ final class MemberCursor {
         return (long) eventCount * (ContentLengths.estimateMeanLength(room, eventCount) + EVENT_OVERHEAD_BYTES);
     }
 
-    /** Records the tips of the member's last batch. */
+    /** Records that the member holds the room. {@code tips} are those of its batch, or none for an announcement. */
     void recordTips(List<EventId> tips) {
         batchTips = tips;
+        lacksRoom = false;
+    }
+
+    /** The member sends its first tips once it holds the room, and so gets what it has skipped. */
+    void recordUnknownRoom() {
+        lacksRoom = true;
+        context.serverLog().revokeReceipt(room, peer.getName());
     }
 
     void recordQueued(int length) {
@@ -103,7 +113,10 @@ final class MemberCursor {
     void recordConfirmed(int length) {
         recordDelivered(length);
         int ownPosition = findLastOwnPosition();
-        if (ownPosition >= 0 && ownPosition < length && context.peers().isStorageAvailable()) {
+        if (ownPosition >= 0
+                && ownPosition < length
+                && !lacksRoom
+                && context.peers().isStorageAvailable()) {
             context.serverLog().recordConfirmation(room, peer.getName(), ownPosition);
         }
     }

@@ -10,10 +10,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.mailbox.Envelope;
@@ -45,6 +47,8 @@ final class PeerRooms implements RoomQueue.Source {
     /** Limits the time of one entry in a log with few events for the member. */
     private static final int MAX_EMPTY_SLICE_COUNT = 16;
 
+    private static final int MAX_UNKNOWN_ROOM_COUNT = 128;
+
     private static final Comparator<RoomQueue.Backlog> BACKLOG_ORDER = Comparator.comparing(
                     (RoomQueue.Backlog backlog) -> !backlog.isUrgent())
             .thenComparingLong(RoomQueue.Backlog::byteCount);
@@ -57,6 +61,10 @@ final class PeerRooms implements RoomQueue.Source {
     private final Map<Integer, RoomMember> membersByRoomNumber = new HashMap<>();
     private final Set<RoomMember> unsettledMembers = new LinkedHashSet<>();
     private final Map<RoomMember, RoomQueue.Backlog> backlogs = new LinkedHashMap<>();
+
+    /** The rooms of skipped sections. The peer must learn that their receipt is no delivery. */
+    private final SequencedSet<RoomId> unknownRoomIds = new LinkedHashSet<>(0);
+
     private @Nullable RoomQueue queue;
     private boolean isStale;
 
@@ -80,6 +88,7 @@ final class PeerRooms implements RoomQueue.Source {
     RoomMember openMember(RoomReplica replica) {
         RoomMember member = membersByRoomNumber.computeIfAbsent(
                 replica.getRoom().getNumber(), _ -> new RoomMember(context, replica, peer));
+        unknownRoomIds.remove(replica.getRoom().getId());
         unsettledMembers.add(member);
         wakeRooms();
         return member;
@@ -102,6 +111,12 @@ final class PeerRooms implements RoomQueue.Source {
         }
         if (hasDeletedRoom) {
             voidBatches();
+        }
+    }
+
+    void recordUnknownRoom(RoomId roomId) {
+        if (unknownRoomIds.size() < MAX_UNKNOWN_ROOM_COUNT && unknownRoomIds.add(roomId)) {
+            wakeRooms();
         }
     }
 
@@ -158,12 +173,16 @@ final class PeerRooms implements RoomQueue.Source {
 
     @Override
     public RoomQueue.@Nullable Backlog findBacklog() {
-        return backlogs.values().stream().min(BACKLOG_ORDER).orElse(null);
+        return backlogs.values().stream()
+                .min(BACKLOG_ORDER)
+                .orElse(unknownRoomIds.isEmpty() ? null : new RoomQueue.Backlog(0, false));
     }
 
     @Override
     public RoomQueue.@Nullable Entry createEntry() {
         List<RoomSection> sections = new ArrayList<>();
+        unknownRoomIds.forEach(roomId -> sections.add(RoomSection.createForUnknownRoom(roomId)));
+        unknownRoomIds.clear();
         List<byte[]> bodies = new ArrayList<>();
         ByteWriter summary = new ByteWriter();
         boolean isUrgent = false;
@@ -224,7 +243,7 @@ final class PeerRooms implements RoomQueue.Source {
     private void updateAndSend() {
         changeProcessor.run();
         updateMembers();
-        if (!backlogs.isEmpty()) {
+        if (findBacklog() != null) {
             openQueue().requestSend();
         }
     }

@@ -266,9 +266,10 @@ public final class RoomBatches implements BatchRoutes {
             List<CompletableFuture<Void>> completions = new ArrayList<>();
             for (RoomSection section : sections) {
                 RoomReplica replica = replicator.findReplica(section.roomId());
-                // A room that arrives later compares its tips then.
                 if (replica != null && replica.getRoom().getLength() > 0) {
                     completions.add(imports.addSection(origin, replica, section));
+                } else if (!section.lacksRoom()) {
+                    getRooms(origin).recordUnknownRoom(section.roomId());
                 }
             }
             return CompletableFuture.allOf(completions.toArray(CompletableFuture<?>[]::new));

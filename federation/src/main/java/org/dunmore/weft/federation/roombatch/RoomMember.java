@@ -108,6 +108,7 @@ final class RoomMember {
         List<EventId> announcedTips = link.getAnnouncedTips();
         cursor.updateCursor(announcedTips);
         if (containsAllTips(announcedTips)) {
+            cursor.recordTips(List.of());
             cursor.recordConfirmed(room.getLength());
             cursor.recordQueued(room.getLength());
             cursor.recordAnnounced(room.getLength());
@@ -206,7 +207,7 @@ final class RoomMember {
                         .limit(RoomSection.MAX_TIPS)
                         .toList();
         RoomSection section =
-                new RoomSection(room.getId(), pack, false, tips, isFirst && hasTips, requestHeads, receipts);
+                new RoomSection(room.getId(), pack, false, tips, isFirst && hasTips, requestHeads, receipts, false);
         if (hasTips || export == null) {
             recordTipsQueued(endPosition);
         }
@@ -261,6 +262,9 @@ final class RoomMember {
 
     /** Takes a section of the member after its pack. */
     void handleSection(RoomSection section) {
+        if (section.lacksRoom()) {
+            cursor.recordUnknownRoom();
+        }
         if (!section.tips().isEmpty()) {
             cursor.recordTips(section.tips());
             repair.recordMissingTips(section.tips());
@@ -281,7 +285,7 @@ final class RoomMember {
     }
 
     boolean isDelivered(int position) {
-        return position < cursor.getDeliveredLength();
+        return cursor.isDelivered(position);
     }
 
     /** Returns whether the room's links do not carry new events to the member. */

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.event.RoomId;
  * @param tips events that the sender holds and the recipient should then hold too. Empty if a further pack follows
  * @param isFirst whether these are the sender's first tips since its start, so that it may have lost events
  * @param requestHeads unless empty, the sender's heads, beyond which it requests all events
+ * @param lacksRoom whether the sender has skipped a section because it does not hold the room
  */
 public record RoomSection(
         RoomId roomId,
@@ -21,11 +22,16 @@ public record RoomSection(
         List<EventId> tips,
         boolean isFirst,
         List<Head> requestHeads,
-        List<ReadReceipt> receipts) {
+        List<ReadReceipt> receipts,
+        boolean lacksRoom) {
     public static final int MAX_SECTIONS = 256;
     public static final int MAX_TIPS = 64;
     public static final int MAX_HEADS = 1024;
     public static final int MAX_RECEIPTS = 64;
+
+    public static RoomSection createForUnknownRoom(RoomId roomId) {
+        return new RoomSection(roomId, new byte[0], false, List.of(), false, List.of(), List.of(), true);
+    }
 
     /** Returns no sections for an empty {@code payload}. Skips the bytes after a section's known fields. */
     public static List<RoomSection> decodeSections(byte[] payload) {
@@ -41,7 +47,7 @@ public record RoomSection(
     }
 
     public RoomSection replacePack(byte[] bytes, boolean isBodyKey) {
-        return new RoomSection(roomId, bytes, isBodyKey, tips, isFirst, requestHeads, receipts);
+        return new RoomSection(roomId, bytes, isBodyKey, tips, isFirst, requestHeads, receipts, lacksRoom);
     }
 
     public byte[] encodeSection() {
@@ -53,6 +59,7 @@ public record RoomSection(
                 .writeBoolean(isFirst)
                 .writeList(requestHeads, Head::write)
                 .writeList(receipts, ReadReceipt::write)
+                .writeBoolean(lacksRoom)
                 .toByteArray();
     }
 
@@ -64,6 +71,7 @@ public record RoomSection(
                 reader.readList(MAX_TIPS, "tip count", EventId::read),
                 reader.readBoolean(),
                 reader.readList(MAX_HEADS, "head count", Head::read),
-                reader.readList(MAX_RECEIPTS, "receipt count", ReadReceipt::read));
+                reader.readList(MAX_RECEIPTS, "receipt count", ReadReceipt::read),
+                reader.readBoolean());
     }
 }

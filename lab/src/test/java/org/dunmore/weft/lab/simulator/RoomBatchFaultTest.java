@@ -3,17 +3,25 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.lab.simulator.RoomBatchFixture.HUB_SIZE;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.RoomGateway.BatchProgress;
+import org.dunmore.weft.federation.mailbox.Envelope;
+import org.dunmore.weft.federation.mailbox.RoomLane;
+import org.dunmore.weft.federation.mailbox.RoomQueue;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.RoomSection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of homes and of both ends cost room batches only time. */
 class RoomBatchFaultTest {
@@ -149,6 +157,49 @@ class RoomBatchFaultTest {
     }
 
     @Test
+    void eventThatAWipedCampSkipsIsNotDeliveredUntilBothAreOnline() {
+        EventId eventId = sendToWipedCamp();
+
+        assertThat(camps.getProgress(roomId, eventId)).isEqualTo(BatchProgress.WAITING);
+        camps.network.healNetwork();
+        camps.awaitEvent(camps.destination, roomId, eventId);
+        camps.simulation.runFor(60_000);
+
+        assertThat(camps.getProgress(roomId, eventId)).isEqualTo(BatchProgress.DELIVERED);
+    }
+
+    @ExpectedToFail(
+            value = "a room that a server has lost returns only over a connection or in a bundle",
+            withExceptions = AssertionError.class)
+    void wipedCampGetsItsRoomBackThroughHomes() {
+        EventId eventId = sendToWipedCamp();
+
+        camps.runContacts(camps.destination, camps.origin, camps.destination);
+
+        assertThat(camps.destination.hasEvent(roomId, eventId)).isTrue();
+    }
+
+    @Test
+    void invalidPackSuspendsItsOriginAndNotTheHome() {
+        startChat(2);
+        byte[] payload = RoomSection.encodeSections(List.of(
+                new RoomSection(roomId, new byte[] {1, 2, 3}, false, List.of(), false, List.of(), List.of(), false)));
+        List<String> suspendedNames = new ArrayList<>();
+        camps.simulation.repeatAction(
+                100,
+                () -> camps.destination
+                        .getNode()
+                        .getSuspensions()
+                        .forEach(suspension -> suspendedNames.add(suspension.serverName())));
+        sendPayloads(payload, new byte[] {5, 1});
+
+        camps.runContacts(camps.origin, camps.destination, camps.origin);
+
+        assertThat(suspendedNames).containsOnly(camps.origin.getName());
+        assertThat(camps.homes.getStatus(camps.origin).pendingDestinations()).isEmpty();
+    }
+
+    @Test
     void batchIsSealedAgainForAReplacedKey() {
         startChat(2);
         EventId eventId = camps.sendMessages(camps.origin, roomId, 5);
@@ -188,6 +239,44 @@ class RoomBatchFaultTest {
         });
         roomId = camps.simulation.createRoom(camps.homes.camps);
         camps.disconnectCamps();
+    }
+
+    private EventId sendToWipedCamp() {
+        startChat(2);
+        restartServer(camps.destination, SimulatedServer::wipeDisk);
+        camps.homes.runContact(camps.destination, 60_000);
+        EventId eventId = camps.sendMessages(camps.origin, roomId, 1);
+        List.of(camps.origin, camps.destination, camps.origin).forEach(camp -> camps.homes.runContact(camp, 30_000));
+        return eventId;
+    }
+
+    /** Replaces the origin's queue for the destination by one with {@code payloads}. */
+    private void sendPayloads(byte[]... payloads) {
+        ArrayDeque<byte[]> remaining = new ArrayDeque<>(List.of(payloads));
+        RoomQueue.Source source = new RoomQueue.Source() {
+            @Override
+            public void prepareContent() {}
+
+            @Override
+            public RoomQueue.Backlog findBacklog() {
+                return remaining.isEmpty() ? null : new RoomQueue.Backlog(0, false);
+            }
+
+            @Override
+            public RoomQueue.Entry createEntry() {
+                return new RoomQueue.Entry(new byte[0], new RoomLane.Content(Envelope.NONE, remaining.remove()));
+            }
+
+            @Override
+            public void handleDelivered(byte[] summary) {}
+        };
+        Node node = camps.origin.getNode();
+        camps.origin
+                .getProcess()
+                .runTask(() -> node.getMailbox()
+                        .getRoomLane()
+                        .openQueue(node.getDirectory().getPeer(camps.destination.getName()), source)
+                        .requestSend());
     }
 
     private long awaitConvergence() {
