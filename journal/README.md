@@ -119,6 +119,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [deactivation](deactivation.md): A sweep writes a deactivated user's leaves; logins work on a full disk.
 - [permanent-user-ids](permanent-user-ids.md): A user ID never changes its holder.
 - [account-ids](account-ids.md): Separate rows for each holder of a user ID after a data loss, in place of an undo log.
+- [recovery-states](recovery-states.md): What one recovery state for each scope still needs.
 - [reissue-of-state](reissue-of-state.md): Why a rebuild still signs all state again.
 
 - [replicated-erasure-decisions](replicated-erasure-decisions.md): Retention erasures and deferred deletions that outlast a data loss.

@@ -3,12 +3,12 @@
 - **Found by** a tester of data loss, on a small file system.
 - **How it showed.** After a wipe with 120 MiB free, the import of one user's room paused. Each login got 503 "fetching passwords" until there was space, although the only replica had returned the accounts.
 - **Cause.** A returned password waited for `mayLackRows`, which holds until the rooms are imported too.
-- **Fix.** On a full disk, a password waits only until each awaited replica has returned its rows (`mayLackPasswords`). With space the rule is unchanged.
+- **Fix.** On a full disk, a password waits only until each awaited replica has returned its rows (`mayLackAccountRows`). With space the rule is unchanged.
 - **Test.** `SoleRoomCopyTest.passwordsWaitOnlyForTheRowsOfEachReplicaOnAFullDisk`, `IncompleteLogTest.returnedPasswordWorksBeforeTheLogIsComplete`, and the tester's script.
 - **Cost.** None. Once there is space, passwords wait again until the import has ended.
 
-## Still open: the other reads of rows
+## The other reads of rows
 
-- **How it shows.** During the pause the log stays incomplete, so the lists of devices and pushers, unknown account data and a whole key backup get 503 until there is space.
-- **Why it is not fixed.** About 30 callers of `mayLackRows` rely on it for rows, for rooms or for both, and some delete or move data when it ends. Separating them was too wide a change, and was not tried.
-- **Test.** `SoleRoomCopyTest.rowsAreCompleteWhileAFullDiskPausesTheImport` is expected to fail.
+- **How it showed.** During the pause, the lists of devices and pushers, unknown account data and a whole key backup got 503 (DATA-64).
+- **Fix.** Those reads use `mayLackAccountRows` too. Deletions, moves and automatic events still wait for `mayLackRows` ([why](../recovery-states.md)).
+- **Test.** `IncompleteLogTest.rowsOfAnAccountAreServedBeforeTheRoomsHaveReturned`, with a mock of the server log.

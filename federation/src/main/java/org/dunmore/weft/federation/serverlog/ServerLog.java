@@ -246,7 +246,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     }
 
     @Override
-    public boolean mayLackPasswords() {
+    public boolean mayLackAccountRows() {
         return mayLackRows() && !hasReturnedRows();
     }
 

@@ -26,7 +26,7 @@ public interface ServerLogGate {
     default void recordUplinkBacklog() {}
 
     /** Like {@link #mayLackRows}, but false once the rows have returned, although rooms may follow for hours. */
-    default boolean mayLackPasswords() {
+    default boolean mayLackAccountRows() {
         return mayLackRows();
     }
 

@@ -71,7 +71,7 @@ class ReplicaSelectionTest {
         for (int second = 0; second < 120; second++) {
             simulation.runFor(1000);
             assertThat(owners)
-                    .allMatch(owner -> owner.getLog().mayLackPasswords()
+                    .allMatch(owner -> owner.getLog().mayLackAccountRows()
                             || !owner.readRows().isEmpty());
         }
         assertThat(owners).noneMatch(owner -> owner.readRows().isEmpty());
@@ -109,7 +109,7 @@ class ReplicaSelectionTest {
 
         wipeServers(owners);
 
-        simulation.runUntil(() -> !owner.getLog().mayLackPasswords(), 15_000, () -> "passwords still wait");
+        simulation.runUntil(() -> !owner.getLog().mayLackAccountRows(), 15_000, () -> "passwords still wait");
         assertThat(owner.readRows()).isNotEmpty();
         assertThat(owner.server().hasEvent(roomId, lastId)).isFalse();
         simulation.runUntil(() -> owner.server().hasEvent(roomId, lastId), 300_000, () -> "the room is lost");
@@ -171,12 +171,12 @@ class ReplicaSelectionTest {
         simulation.runUntil(() -> !owner.readRows().isEmpty(), 60_000, () -> "no row has returned");
         simulation.runFor(60_000);
 
-        assertThat(owner.getLog().mayLackPasswords())
-                .as("mayLackPasswords with the rows %s", owner.readRows())
+        assertThat(owner.getLog().mayLackAccountRows())
+                .as("mayLackAccountRows with the rows %s", owner.readRows())
                 .isTrue();
         assertThat(owner.getLog().mayLackRows()).isTrue();
         substitute.start();
-        simulation.runUntil(() -> !owner.getLog().mayLackPasswords(), 120_000, () -> "passwords still wait");
+        simulation.runUntil(() -> !owner.getLog().mayLackAccountRows(), 120_000, () -> "passwords still wait");
         assertThat(owner.readRows()).containsEntry(0, "deactivated");
     }
 

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The events that no other server holds are in the server log. */
 class SoleRoomCopyTest {
@@ -422,18 +421,7 @@ class SoleRoomCopyTest {
         pauseImportAfterWipe(isReplicaDown);
 
         assertThat(owner.getLog().areRoomsReady()).isFalse();
-        assertThat(owner.getLog().mayLackPasswords()).isEqualTo(isReplicaDown);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "the rows count as incomplete until the rooms are imported, so lists of devices and key backups wait",
-            withExceptions = AssertionError.class)
-    void rowsAreCompleteWhileAFullDiskPausesTheImport() {
-        pauseImportAfterWipe(false);
-
-        assertThat(owner.getLog().mayLackRows()).isFalse();
+        assertThat(owner.getLog().mayLackAccountRows()).isEqualTo(isReplicaDown);
     }
 
     private void pauseImportAfterWipe(boolean isReplicaDown) {

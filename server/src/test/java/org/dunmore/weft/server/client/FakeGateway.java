@@ -65,7 +65,7 @@ final class FakeGateway implements RoomGateway {
     boolean logVerified = true;
     boolean mayLackRows;
     boolean mayRowsReturn;
-    boolean hasReturnedPasswords;
+    boolean hasReturnedAccountRows;
     boolean awaitsRecoveryKey;
     final Set<String> unverifiedFileIds = new HashSet<>();
     final List<Runnable> completionListeners = new ArrayList<>();
@@ -157,8 +157,8 @@ final class FakeGateway implements RoomGateway {
             }
 
             @Override
-            public boolean mayLackPasswords() {
-                return mayLackRows() && !hasReturnedPasswords;
+            public boolean mayLackAccountRows() {
+                return mayLackRows() && !hasReturnedAccountRows;
             }
 
             @Override

@@ -94,6 +94,30 @@ class IncompleteLogTest {
     }
 
     @Test
+    void rowsOfAnAccountAreServedBeforeTheRoomsHaveReturned() {
+        String version = amal.user
+                .post("/room_keys/version", "{'algorithm':'m.megolm_backup.v1.curve25519-aes-sha2','auth_data':{}}")
+                .assertOk()
+                .get("version")
+                .asString();
+        ApiFixture restored = restoreBackup();
+        ApiFixture.runOnLoop(() -> {
+            restored.addReplacedLog(lost.store, restored.store);
+            LogInbox.mergeRecords(restored.gateway.replicatedStore);
+        });
+        List<String> listPaths = List.of("/devices", "/pushers", "/room_keys/keys?version=" + version);
+        String entryPath = "/user/" + amal.user.id + "/account_data/m.test";
+        listPaths.forEach(path -> amal.user.get(path).assertError(503, CATCHING_UP));
+        amal.user.get(entryPath).assertError(503, CATCHING_UP);
+
+        ApiFixture.runOnLoop(() -> restored.gateway.hasReturnedAccountRows = true);
+
+        listPaths.forEach(path -> amal.user.get(path).assertOk());
+        amal.user.get(entryPath).assertError(404, "M_NOT_FOUND");
+        amal.user.get("/publicRooms").assertError(503, CATCHING_UP);
+    }
+
+    @Test
     void returnedPasswordWorksBeforeTheLogIsComplete() {
         ApiFixture.submitToLoop(() -> lost.api.getAccounts().createUser("cy", "password"))
                 .join();
@@ -114,7 +138,7 @@ class IncompleteLogTest {
         });
         wiped.logIn("cy", "password").assertError(503, CATCHING_UP);
 
-        ApiFixture.runOnLoop(() -> wiped.gateway.hasReturnedPasswords = true);
+        ApiFixture.runOnLoop(() -> wiped.gateway.hasReturnedAccountRows = true);
 
         wiped.logIn("cy", "password").assertOk();
     }

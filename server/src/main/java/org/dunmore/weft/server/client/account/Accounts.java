@@ -475,7 +475,7 @@ public final class Accounts {
      */
     void requireCurrentPassword(String userId) {
         Long wipeMillis =
-                context.gateway().getServerLog().mayLackPasswords() ? unverifiedAccounts.findWipeMillis() : null;
+                context.gateway().getServerLog().mayLackAccountRows() ? unverifiedAccounts.findWipeMillis() : null;
         JsonNode passwordHash = findPasswordHash(userId);
         if (wipeMillis != null
                 && passwordHash != null

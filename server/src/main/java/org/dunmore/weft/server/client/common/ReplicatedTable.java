@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.client.common;
 
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.serverlog.AccountRows;
@@ -21,7 +23,12 @@ import tools.jackson.databind.node.ObjectNode;
  * A key of a user's own data starts with the user ID, and names the row of that user's selected account ({@link AccountRows}).
  */
 public final class ReplicatedTable {
+    /** The tables whose rows mean the same without the rooms, so that their reads do not wait for the rooms' chunks. */
+    private static final Set<Table> ROOM_INDEPENDENT_TABLES =
+            EnumSet.of(Table.ACCOUNT_DATA, Table.DEVICES, Table.PUSHERS);
+
     private final Table table;
+
     private final JsonTable rows;
     private final ReplicatedStore store;
     private final ServerLogGate serverLog;
@@ -56,7 +63,7 @@ public final class ReplicatedTable {
     /** Returns null if the row does not exist. Throws {@link MatrixException} if it {@link #isUnknown}. */
     public @Nullable ObjectNode findOrRetry(String... key) {
         ObjectNode row = rows.find(selectRow(key));
-        if (row == null && isUnknown(key)) {
+        if (row == null && isUnknown(key) && !isCompleteWithoutRooms()) {
             throw createRetryError();
         }
         return row;
@@ -77,9 +84,13 @@ public final class ReplicatedTable {
 
     /** Throws {@link MatrixException} if {@link ServerLogGate#hasOutdatedLists}. Call it before sending a whole list to a client. */
     public void requireCurrentLists() {
-        if (serverLog.hasOutdatedLists()) {
+        if (serverLog.hasOutdatedLists() && !isCompleteWithoutRooms()) {
             throw createRetryError();
         }
+    }
+
+    private boolean isCompleteWithoutRooms() {
+        return ROOM_INDEPENDENT_TABLES.contains(table) && !serverLog.mayLackAccountRows();
     }
 
     public @Nullable ObjectNode findLocal(String... key) {

@@ -138,7 +138,7 @@ final class BackupEndpoints {
         Backup backup = getBackup(session, request.getQueryParameter(VERSION));
         List<String> path = parsePath(request);
         if (path.size() < CHILD_PROPERTIES.size()) {
-            if (context.gateway().getServerLog().mayLackRows()) {
+            if (context.gateway().getServerLog().mayLackAccountRows()) {
                 throw ClientErrors.createCatchingUpError("key backups", "retry later");
             }
             return Response.fromChunks("application/json", keys.renderKeys(backup, path));
@@ -230,7 +230,7 @@ final class BackupEndpoints {
 
     /** After a 404, a client creates a new backup, which would hide one that can still return. */
     private MatrixException createAbsenceError(String message) {
-        return context.gateway().getServerLog().mayLackRows()
+        return context.gateway().getServerLog().mayLackAccountRows()
                 ? ClientErrors.createCatchingUpError("key backups", "retry later")
                 : MatrixException.createNotFoundError(message);
     }
