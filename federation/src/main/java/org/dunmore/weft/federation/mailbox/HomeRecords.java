@@ -14,7 +14,7 @@ import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 
-/** Asks this camp's homes for the records of servers that are not connected. Gossip reaches no metered camp, and waits during a short contact. */
+/** Asks this camp's homes for the records of servers that do not answer. Gossip reaches no metered camp, and waits during a short contact. */
 final class HomeRecords {
     private static final int MAX_ID_COUNT = 4096;
     private static final long MIN_REPEAT_MILLIS = 5000;
@@ -43,11 +43,9 @@ final class HomeRecords {
     }
 
     /** Completes once {@code isAnswerable} holds, the connected homes have answered, or after a timeout. */
-    CompletableFuture<Void> fetchRecords(String origin, Collection<Long> recordIds, BooleanSupplier isAnswerable) {
+    CompletableFuture<Void> fetchRecords(Collection<Long> recordIds, BooleanSupplier isAnswerable) {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        if (context.getHomes().isOwnSiteCamp()
-                && context.peers().findPeer(origin) != null
-                && context.peers().findConnection(origin) == null) {
+        if (context.getHomes().isOwnSiteCamp()) {
             recordIds.stream().filter(this::isDue).forEach(openIds::add);
             sendRequests();
             awaitAnswers(result, isAnswerable, scheduler.getNow() + RESPONSE_TIMEOUT_MILLIS);

@@ -165,10 +165,9 @@ public final class Mailbox implements MailboxGateway {
         List<Long> recordIds = userIds.stream().flatMap(DeviceRecord::streamIds).toList();
         BooleanSupplier isAnswerable = () ->
                 userIds.stream().allMatch(userId -> hasRecord(userId) || getFreshness(userId) != Freshness.UNCONFIRMED);
-        CompletableFuture<Void> homeAnswers = homeRecords.fetchRecords(serverName, recordIds, isAnswerable);
         return requests.fetchRecords(serverName, recordIds, !isAnswerable.getAsBoolean())
                 .thenCompose(availability -> availability == Availability.UNREACHABLE
-                        ? homeAnswers.thenApply(_ -> availability)
+                        ? homeRecords.fetchRecords(recordIds, isAnswerable).thenApply(_ -> availability)
                         : CompletableFuture.completedFuture(availability));
     }
 

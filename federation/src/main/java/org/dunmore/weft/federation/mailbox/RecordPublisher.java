@@ -216,7 +216,9 @@ final class RecordPublisher {
         return context.getHomes().listOwnCandidates().stream()
                 .sorted(Comparator.comparing(peer -> !peer.isConnected()))
                 .limit(Homes.HOME_COUNT)
-                .filter(peer -> peer.isOverWan() || context.node().settings().metered())
+                .filter(peer -> peer.isShared()
+                        || peer.isOverWan()
+                        || context.node().settings().metered())
                 .map(Peer::getName)
                 .toList();
     }
