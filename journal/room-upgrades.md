@@ -1,5 +1,7 @@
 # Room upgrades
 
+This is the design up to 0.5.0. Since then, [a replacement is a separate room](separate-replacements.md).
+
 ## Problem
 
 The register rules need a new room version, and a stored verdict must never change, so existing rooms have to be replaced. Matrix's upgrade is one step on one server:

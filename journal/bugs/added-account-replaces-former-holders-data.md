@@ -1,5 +1,7 @@
 # An added account replaced the former holder's data
 
+Superseded in 0.6.0 by [account IDs](../account-ids.md).
+
 - **Found by** the tester of data losses.
 - **How it showed.** After a wipe in a split, the operator added another person under a lost user's name, and gave the account back after the heal. The owner had that person's profile, secret storage and key backup.
 - **Cause.** The merge prefers what this disk wrote, and it precedes the operator's decision.

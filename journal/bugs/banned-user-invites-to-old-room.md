@@ -1,5 +1,7 @@
 # A user who was banned in the new room invited outsiders to the old one
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** the tester of the web client.
 - **How it showed.** The outsider read the history of a private room.
 - **Cause.** Changes flowed only from the old room to the new.

@@ -1,5 +1,7 @@
 # An author who had left the replacement could not remove their own text from it
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** a tester of the core, on real servers.
 - **How it showed.** A user set the topic, left the replacement, and redacted the topic in the old room. Its copy kept the text.
 - **Cause.** `StateCopier.findRedaction` required a membership in the replacement, also of the original's author.

@@ -1,5 +1,7 @@
 # The redaction of a receipt or a cancellation changed a verdict
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** the tester of rights.
 - **How it showed.** The user in whose name a server had written a change receipt redacted it, and a later demotion revived the refused ban. After the redaction of a cancellation, the revoked redaction applied again.
 - **Cause.** The erasure removes the mark, which names the changes that a receipt covers.

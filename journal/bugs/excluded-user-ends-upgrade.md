@@ -1,5 +1,7 @@
 # An excluded user ended an upgrade with 33 tombstones, or through a second account
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** a tester of rights, as two remainders of the fix that added exclusions.
 - **How it showed.** After the heal the upgrade was withdrawn, or the old room's link led to the excluded user's own room.
 - **Cause.** `UpgradeLinks` read only the newest 32 tombstones, and accepted the oldest of them unchecked. `WithdrawalRights.cancelsEvent` tested only the sender, and not who had granted the sender's level.

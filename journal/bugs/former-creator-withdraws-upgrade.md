@@ -1,5 +1,7 @@
 # A former creator who was demoted in the replacement withdrew the upgrade in a split
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** the author of the first fix, as its remainder.
 - **How it showed.** The withdrawal held after the heal, and a second upgrade moved all members to that user's room.
 - **Cause.** No event can demote a creator or an equal of the upgrader in the old room, so nothing there canceled the withdrawal. Only the user's own server checked the replacement.

@@ -1,5 +1,7 @@
 # Level edits in a chain of 30 rooms stall the server
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** the tester of the upgrade fixes.
 - **How it shows.** Two users edit levels in each room of a long chain, and another user's sends in an unrelated room take seconds.
 - **Cause.** One task checks a write's right through all rooms of the chain, and each key and job starts without cached verdicts.

@@ -1,5 +1,7 @@
 # A lower default level does not bind in the old room
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** a tester of rights (RIGHT-30).
 - **How it shows.** After `users_default` falls from 50 to 0 in a replacement, its members can still change the old room's state. So can a user who is demoted from that default to 0.
 - **Cause.** `BackwardLevels` repeats only the entries of users above the default level.

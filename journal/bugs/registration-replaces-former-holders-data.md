@@ -1,5 +1,7 @@
 # A stranger's registration replaces the former holder's secret storage
 
+Superseded in 0.6.0 by [account IDs](../account-ids.md).
+
 - **Found by** a tester of the fixes, on real servers. It is open.
 - **How it shows.** After a wipe in a split and `weft accept-data-loss`, a stranger registers a lost user ID and sets up encryption. The heal locks the account, or makes it unconfirmed if it was reactivated. After `weft user reset-password` the former holder has the stranger's secret storage and master key.
 - **Cause.** Only an account that the operator adds has an [undo log](added-account-replaces-former-holders-data.md), and a reset reverts only an unconfirmed account.

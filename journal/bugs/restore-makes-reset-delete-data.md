@@ -1,5 +1,7 @@
 # After a restore, a reset deleted the former holder's data
 
+Superseded in 0.6.0 by [account IDs](../account-ids.md).
+
 - **Found by** the tester of recent fixes to data losses.
 - **How it showed.** After a wipe in a split, the operator added another person under a lost user's name, took a backup and restored it. After the heal, `weft user reset-password` deleted the former holder's profile, secret storage and master key. After a dead disk it kept the other person's instead.
 - **Cause.** The [undo log](added-account-replaces-former-holders-data.md) told the lost version from the added account's by authorship, which a restore clears. Its entries kept "absent", and the reset wrote that. Without authorship the account was also locked instead of unconfirmed, and the former holder's undo log could replace the added account's.

@@ -1,5 +1,7 @@
 # A restore or a wipe within 30 s of a retention erasure undoes it
 
+Fixed in 0.6.0 ([how](../replicated-erasure-decisions.md)).
+
 **Open.**
 
 - **Found by** the tester of retention, on real servers, in 4 of 4 runs.

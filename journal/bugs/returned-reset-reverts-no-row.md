@@ -1,5 +1,7 @@
 # After a reset, a restore in a split gives the former holder another person's keys
 
+Superseded in 0.6.0 by [account IDs](../account-ids.md).
+
 - **Found by** a tester of the fixes, on real servers. It is open.
 - **How it shows.** The operator adds another person under a lost name, makes a backup, and resets the account for its former holder after the heal. The disk dies, the backup is restored in a split, and the other person's old login writes (LOSS-18). After the heal the former holder has some of those values, and that person's key backup. Another reset does not help.
 - **Cause.** The restored scope is open, so a merge keeps this disk's value and puts the owner's into the undo entry. The scope's row then returns as reverted or deleted, and neither reverts a row.

@@ -1,5 +1,7 @@
 # A revoked decision in a replacement kept a ban of the old room refused
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** the tester of rights.
 - **How it showed.** A moderator raised `ban` in the replacement, promoted a spammer, or removed or demoted another moderator, and was concurrently demoted in the old room. The heal undid that change, but the other moderator's ban of the spammer stayed refused.
 - **Cause.** `CopySource` counted revoked decisions. For a threshold or a rank, the reversal had hidden that until [receipts](later-decision-changes-verdict.md) fixed the state in which it is read.

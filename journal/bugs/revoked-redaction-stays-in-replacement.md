@@ -1,5 +1,7 @@
 # A redaction in a replacement held although the old room had revoked its right
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** the author of the revocations, as their remainder.
 - **How it showed.** The message stayed hidden, and was erased after its quarantine.
 - **Cause.** A copy follows the redaction, so it cancels nothing, and no event could undo a redaction.

@@ -1,5 +1,7 @@
 # A right that the old room had revoked held in the replacement
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** the core tester.
 - **How it showed.** A moderator who was banned on the other side of a split banned a member in the new room, and a stranger joined it although the other side had closed the old one. Both stayed after the heal.
 - **Cause.** The copy of a restriction follows what the new room has seen, so that room's resolution cancels nothing.

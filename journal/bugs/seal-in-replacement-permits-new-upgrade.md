@@ -1,5 +1,7 @@
 # An administrator who was sealed in the replacement upgraded the old room again
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** a tester of the upgrade and bridge fixes.
 - **How it showed.** The user withdrew or redacted the old room's tombstone, and upgraded that room. The members moved to a room where the user was the creator.
 - **Cause.** The right to end an upgrade tested the level, a ban and a kick in the last replacement, but no seal.

@@ -1,5 +1,7 @@
 # A sealed administrator ended their seal by an upgrade
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** the core tester's fuzzer, and reduced by the tester of the upgrade fixes.
 - **How it showed.** The creator sealed an administrator, who then upgraded the room. The replacement had no seal, and its creator cannot be sealed.
 - **Cause.** The right to upgrade tested the level and a ban, but no seal.

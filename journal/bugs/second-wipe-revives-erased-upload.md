@@ -1,5 +1,7 @@
 # A second wipe revives an erased upload whose deletion was deferred
 
+Fixed in 0.6.0 ([how](../replicated-erasure-decisions.md)).
+
 - **Found by** a tester of the fixes, on real servers (DATA-65).
 - **How it shows.** A wiped server awaits an unreachable one, so it defers the deletion of a redacted attachment. After a second wipe the server log writes the file back, its uploader can download it, and `weft erase` does not name it.
 - **Cause.** Only a local row records a deferred deletion. The replicated row is written with the deletion itself.

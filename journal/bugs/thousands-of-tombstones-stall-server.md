@@ -1,5 +1,7 @@
 # Thousands of tombstones in an upgraded room stall its server
 
+Obsolete since 0.6.0, in which [a replacement is a separate room](../separate-replacements.md).
+
 - **Found by** a tester of the fixes, on real servers.
 - **How it shows.** If an excluded user of an upgrade and a second account write 2,000 level changes and 2,000 tombstones, each later state event of that room stalls the server. Other rooms have waited 28 s.
 - **Cause.** `WithdrawalRights.coversUser` tested each tombstone against all level events.

@@ -1,5 +1,7 @@
 # After two losses, a reset can keep another person's secret storage
 
+Superseded in 0.6.0 by [account IDs](../account-ids.md).
+
 - **Found by** a tester of the fixes, on real servers (LOSS-33).
 - **How it showed.** An added account wrote after a heal, a dead disk and a restore in a split. A reset then gave the former holder the other person's secret storage and master key. So did a reset on the restored disk before the second heal.
 - **Cause.** The replica's row had the added account's value, and only its undo entry had the former holder's. `UndoLog` took that row for the lost one, and the restored disk's entry replaced the replica's.
