@@ -62,6 +62,10 @@ final class MemberCursor {
         return position < deliveredLength && !lacksRoom;
     }
 
+    boolean lacksRoom() {
+        return lacksRoom;
+    }
+
     int getQueuedLength() {
         return queuedLength;
     }

@@ -280,7 +280,7 @@ final class PeerRooms implements RoomQueue.Source {
         } else if (member.closeIfUnused()) {
             unsettledMembers.remove(member);
             membersByRoomNumber.remove(member.room.getNumber());
-        } else if (!member.hasReceipts()) {
+        } else if (!member.awaitsConnectionChange()) {
             unsettledMembers.remove(member);
         }
     }

@@ -133,12 +133,12 @@ final class RoomMember {
     boolean isSettled() {
         return tipsMillis == Scheduler.NEVER
                 && !repair.hasWork()
-                && (receiptMillis == Scheduler.NEVER || peer.isConnected());
+                && (peer.isConnected() ? !cursor.lacksRoom() : receiptMillis == Scheduler.NEVER);
     }
 
-    /** Returns whether read receipts wait for the end of the connection, which may have lost them. */
-    boolean hasReceipts() {
-        return receiptMillis != Scheduler.NEVER;
+    /** Returns whether read receipts wait for the end of a connection, which may lose them, or a lost room for its start. */
+    boolean awaitsConnectionChange() {
+        return receiptMillis != Scheduler.NEVER || cursor.lacksRoom();
     }
 
     /** Deletes the cursor and returns true if the member has left or the room is large, and nothing is pending. */
