@@ -13,4 +13,4 @@
 - **Cause.** A replica lists opaque record IDs, so the server could not tell which rooms have chunks there.
 - **Fix.** A full disk fetches up to 4 MiB of rows. The row in `UNCONFIRMED_ROOMS` now holds the last event of the room's chunks, and a room that lacks that event waits.
 - **Test.** `SoleRoomCopyTest.roomWaitsForATailThatAFullDiskCannotFetch` and `fullDiskServesOnlyTheRoomsThatHaveTheirLastArchivedEvent`, in the simulator only.
-- **Cost.** Each new chunk rewrites that row. A row without an event makes its room wait although the room may be whole: one from data format 8, or the merge of two concurrent versions.
+- **Cost.** Each new chunk rewrites that row. In the simulator, 360 messages in one hour in a room without another server put 800 KB in place of 729 KB on the link to the other site (metered: 114 KB in place of 110 KB). A row without an event makes its room wait although the room may be whole: one from data format 8, or the merge of two concurrent versions.
