@@ -68,6 +68,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [idle-cpu](idle-cpu.md): Halving the CPU time of an idle server.
 - [capacity](capacity.md): The highest load of one server.
 - [jvm-options](jvm-options.md): JVM options for start time and resident memory.
+- [idle-cache-entries](idle-cache-entries.md): What filled the heap at peak load, and a common limit above which caches evict what is idle.
 - [room-memory](room-memory.md): Common limits for what rooms keep in the heap.
 
 ## Permissions and moderation

@@ -57,6 +57,27 @@ With the batches it gains nothing: `live.json` took 460 µs with a ranking for e
 `ci/hostile`, with 14 real servers on those cores, healed in 7.5, 9.1 and 1.0 s, and in 7.3 s at `99288277`. The checker ran in all but the third, and found no violation. Delivery p99 before the cut was 7.3, 11.6 and 4.3 s against 2.6 s, but a compiler
 shared the cores in all but the third run, so that comparison needs an idle machine. The effect of the batches alone on thin links was not measured.
 
+## The last delay on a path
+
+Among 400 servers the delivery p99 was 304 ms, for a guard of 250, and 182 among ten. An event pays up to 20 ms at each of eight hops and up to 100 for its batch. **It then waited up to 70 ms more for a response,** however old it was:
+the least time between two responses was 10 ms plus three poll intervals, and the batches had raised that interval to 20 ms. It now omits the batches' interval, and the age at which an event ends the wait is 200 ms instead of 150.
+
+A model of one leaf with twelve rooms, 400 events a second, uniform delays and no pauses:
+
+| Least interval; age limit, ms | Up to 4 hops: p50; p99, ms | Up to 8 hops | Responses a second at 8 |
+|---|---|---|---|
+| 70; 150 | 119; 210 | 159; 251 | 14 |
+| 10; 150 | 103; 160 | 128; 204 | 27 |
+| 10; 190 | 124; 184 | 138; 204 | 20 |
+| 10; 210 | 141; 199 | 149; 213 | 15 |
+
+The real p99 was 50 ms above the model's, probably from collections on the way. So the guard may still be missed narrowly.
+
+## What separates it from 200 µs
+
+The floor is about 100 µs. A profile of `live.json`, in percent: own sends with their HTTP 18, commits and their responses 14, the import 12, signatures 8, `/sync` 7, peers' sockets and TLS 8, `epoll` 5, building packs 6, timers 4, the compiler 5, collections 3.
+Across those, C1's interface calls and allocation of lambdas take 8%. Two steps would each gain about 14%, and both were rejected again: polling clients every 20 ms, which every request would pay for, and C2 for all methods, which takes 35 MiB.
+
 ## A side effect
 
 Two busy servers add up to 40 ms to a ping, and 20 ms count as a queue on a short path. The simulator has no poll interval, so no test showed it. A busy server now subtracts the mean delay.

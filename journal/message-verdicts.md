@@ -22,3 +22,20 @@ any of these gains. So the table gives profile samples relative to those of hash
 The chosen option gains about 3% of an import, and the other 4%. It keeps the rule in `AuthRules` alone, where the other would have to follow each later change of it.
 
 The prototype's cache of keys was indexed by room number, and scanned all 4,096 entries at each rejected state event. A salvage opens a second graph with the same number. Each table now has a scope of its own, which a truncation replaces.
+
+## The import after that, and why it has no columnar path
+
+At `f5604518` the benchmark took 4.1 to 5.6 µs an event in five warm rounds and 6.0 cold, under a profiler on a busy AMD EPYC core, for a roofline of 2.3. That is the range of the columnar prototype, which ran on a slower machine and omitted forks, erasures and RocksDB.
+
+| Part | Share of the import | With columns |
+|---|---|---|
+| IDs | 32% | The same |
+| Signatures | 15% | The same |
+| State events, frontiers and resolution | 20% | The same |
+| Messages' verdicts | 10% | About half |
+| Rows, the ID index and listeners | 15% | About a third |
+| Decoding and the rest | 8% | About half |
+
+So columns would save a fifth of the import, by this estimate. In a heal of 400 servers the import without its signatures took 12% of the CPU time, which leaves a gain of under 3% for a second importer and a second row format. It was not built.
+
+In `heal-pair` the import has 37% of a pinned core's samples. The rest goes to the client's `/sync` and the search index (23%), the compiler (10%), commits (7%) and collections (6%); that window also covers a moment after the heal.

@@ -40,7 +40,28 @@ Samples of `updateLinks` in a simulation of 200 servers in eight sites, with fou
 The simulated heal took 0.4 s in all three. **A wrong guess:** that the pause alone would do. In a steady split changes come about once a second, so it joined none of them.
 A server without a responding parent never pauses, because its next step is on the path of a failover or a heal.
 
+## Routine updates
+
+With 1,000 servers the updates still took 19% of a heal: 12 for the tree, and 7 for the links. No method had over 1%, so I counted causes, in a simulation of 128 servers in eight sites with five rooms of 100 servers and 330 smaller ones.
+In a split of 40 s, each replica of a large room recomputed its tree once a second. **Over nine in ten had one of two causes:** half were for a passive member's probe or connection, and half rechecks, because each such change reset their interval to 1.5 s.
+
+| Option | Verdict |
+|---|---|
+| Incremental state in each of the tree's eleven parts | Not built. Their inputs change without notice, such as a late response, so each would need its own invalidation |
+| A longer pause for every change | Not built. Presence would cross the tree more slowly, and servers would dial bridges to members that have returned |
+| Routine causes wait 16 pauses in each large room | Samples of the tree's update, relative to those outside link updates: 0.24 to 0.17 after the set-up, and 0.29 to 0.21 in it. One run each, with the last row |
+| **They wait 2 ms for each member of all the server's rooms, from 500 members on** | Chosen. It also covers the many rooms of 3 to 40 servers, which cost as much as the large ones, and changes nothing on a small server |
+| A peer keeps its site label and whether it was ever suspended; dial requests are compared as lists | Kept. Those look-ups had about 2.5% of that heal. Not measured apart |
+| Visit a link that only awaits announced tips once a second | Not built: a room had only seven active links on average |
+
+That whole simulation, alternating with new seeds on an idle machine with 32 AMD EPYC threads, took 102, 99 and 99 CPU-seconds before and 99, 95 and 95 after. Its servers have about 600 members, so they wait 1.2 s where one of `federation` waits 5.
+Its heal took 0.14, 0.25 and 0.14 s before, and 0.09, 0.15 and 0.19 after. **The gain on 400 or 1,000 real servers was not measured here.**
+
+**Two tests depend on luck.** Another order of the hashes in a presence report moved a narrowband heal across its bound. A heal through one pair of 49 servers took 29 to 90 s with six seeds before this change, and 28 to 86 with the third option, for a target of 29.
+
 ## What remains
 
-- An update still passes over all members a few times: for demotions, unreachable members, the site rank and the origins.
-- No room is unloaded. An idle room of three servers retains about 25 kB outside the shared caches, in over 200 fields, of which none exceeds 0.6 kB. So trimming gains little, and unloading needs every holder of a `Room` to give it up.
+- An update still passes over all members a few times: for demotions, unreachable members, the site rank and the origins. In a heal, each presence report and each report of a backlog causes one, once in a pause.
+- The links' 7% are about four visits a second to each active link of a room with missing events. Polling more slowly would delay the detection of a stalled source on field links too.
+- A gap in 3,000 rooms spends 24% on collections, 16% on two loads of each room's open segment, and 13% on link updates. The second load reads only the two rows that a pack cites.
+  Reading single rows would save about 7%, but must skip the stored values that an erasure has superseded. The collections need [smaller rooms](idle-cache-entries.md#what-still-stands-in-the-way).
