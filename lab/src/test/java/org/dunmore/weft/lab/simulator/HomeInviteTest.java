@@ -9,11 +9,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite.Cause;
+import org.dunmore.weft.federation.mailbox.PayloadTopics;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HomeInviteTest {
     private static final int HUB_SIZE = 6;
     private static final long CONTACT_MILLIS = 15_000;
+    private static final int MAX_STAGED_BYTES = 4 << 20;
+    private static final int INVALID_PACK_BYTES = 256 << 10;
 
     private HomesFixture homes;
     private Simulation simulation;
@@ -281,6 +285,25 @@ class HomeInviteTest {
     }
 
     @Test
+    void hostileOriginStoresPartsOnlyBehindItsInviteAndWithinItsQuota() {
+        startFederation(HUB_SIZE, _ -> {});
+        inviter = simulation.getUser(0);
+        invitee = simulation.getUser(HUB_SIZE + 1);
+        room = new Fixture(simulation, simulation.awaitResult(inviter.createRoom("invite")));
+        homes.startContact(invitee.server());
+        sendInvalidParts(2);
+        assertThat(countStagedRows()).isZero();
+
+        inviteUser();
+        sendInvalidParts(30);
+
+        // Each part has a row of its own, and one each for its pack, its expiry and its members.
+        assertThat(countStagedRows()).isEqualTo(4 * (MAX_STAGED_BYTES / INVALID_PACK_BYTES));
+        assertThat(tryJoin()).isTrue();
+        assertThat(countStagedRows()).isZero();
+    }
+
+    @Test
     void inviteAndHistoryReturnAfterAWipeOfTheInviteesServer() {
         startFederation(HUB_SIZE, _ -> {});
         inviteUser();
@@ -373,6 +396,36 @@ class HomeInviteTest {
         EventId eventId = simulation.awaitResult(inviter.sendEvents(room.roomId(), bodies));
         simulation.runFor(2000);
         return eventId;
+    }
+
+    private void sendInvalidParts(int count) {
+        PayloadTopics topics = inviter.server().getNode().getMailbox().getTopics();
+        topics.addTopic(PayloadTopics.Kind.HISTORY, new PayloadTopics.Topic() {
+            @Override
+            public byte[] buildContent(String destination, byte[] reference) {
+                ByteWriter out = new ByteWriter().writeByte(0);
+                room.roomId().write(out);
+                return out.writeVarint(1L + reference[0])
+                        .writeVarint(0)
+                        .writeSizedBytes(new byte[0])
+                        .writeSizedBytes(new byte[INVALID_PACK_BYTES])
+                        .toByteArray();
+            }
+
+            @Override
+            public void applyContent(String origin, byte[] content) {}
+        });
+        inviter.server().getProcess().runTask(() -> {
+            for (byte index = 0; index < count; index++) {
+                topics.trySendReference(
+                        PayloadTopics.Kind.HISTORY, invitee.server().getName(), new byte[] {index});
+            }
+        });
+        simulation.runUntil(
+                () -> !topics.isPending(
+                        PayloadTopics.Kind.HISTORY, invitee.server().getName()),
+                60_000,
+                () -> "the parts are pending");
     }
 
     private void runContacts(SimulatedUser... users) {

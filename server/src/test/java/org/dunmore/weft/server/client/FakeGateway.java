@@ -73,6 +73,7 @@ final class FakeGateway implements RoomGateway {
     final Map<String, String> advanceBanSenders = new HashMap<>();
     int pendingEventCount;
     Set<String> holderNames = Set.of("a.test");
+    BiFunction<Integer, String, BatchProgress> batchProgress = (_, _) -> BatchProgress.NONE;
     boolean hasSilentPeers;
     final Set<String> silentPeerNames = new HashSet<>();
     CatchUpState catchUpState = CatchUpState.NONE;
@@ -356,6 +357,11 @@ final class FakeGateway implements RoomGateway {
     @Override
     public RoomStatus getRoomStatus(RoomId roomId) {
         return new RoomStatus(List.of(), unreachableSince, pendingEventCount);
+    }
+
+    @Override
+    public BatchProgress getBatchProgress(Room room, int position, String serverName) {
+        return batchProgress.apply(position, serverName);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.RoomGateway.BatchProgress;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -71,6 +72,16 @@ class UrgentMessageTest {
         assertThat(listUrgentIds(nurse)).isEmpty();
         nurse.put(roomPath + "/redact/" + secondId + "/1", "{}").assertOk();
         assertThat(listUrgentIds(nurse)).isEmpty();
+    }
+
+    @Test
+    void onlyItsOwnReceiptMakesACampAHolder() {
+        joinUsers();
+        String path = "/_weft/client/v1" + roomPath + "/acknowledgements/" + sendUrgent(lead);
+        server.gateway.batchProgress = (_, _) -> BatchProgress.AT_HOME;
+        assertThat(lead.get(path).assertOk().get("pending_servers")).hasSize(1);
+        server.gateway.batchProgress = (_, _) -> BatchProgress.DELIVERED;
+        assertThat(lead.get(path).assertOk().get("pending_servers")).isEmpty();
     }
 
     @Test

@@ -8,10 +8,12 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.RoomGateway.BatchProgress;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.common.RateLimiter;
@@ -52,6 +54,13 @@ final class KnownHolders {
         Room room = view.getRoom();
         Entry entry = entriesByEvent.computeIfAbsent(event.getId(), _ -> new Entry());
         entry.holders.add(context.serverName());
+        if (Identifiers.isUserOfServer(event.getSender(), context.serverName())) {
+            // A camp that is never online with this one answers no query.
+            listPendingServers(room, entry).stream()
+                    .filter(name -> context.gateway().getBatchProgress(room, event.getPosition(), name)
+                            == BatchProgress.DELIVERED)
+                    .forEach(entry.holders::add);
+        }
         return SlicedLoop.runActions(
                         context,
                         List.copyOf(room.getChains().getOrigins()),
