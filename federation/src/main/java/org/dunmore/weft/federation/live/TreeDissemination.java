@@ -218,7 +218,8 @@ public final class TreeDissemination implements Dissemination {
         return batchRoutes.get().mayUseBatches(replica, peer);
     }
 
-    private boolean needsNoDial(Peer peer) {
+    @Override
+    public boolean needsNoDial(Peer peer) {
         return batchRoutes.get().replacesDial(replica, peer);
     }
 

@@ -25,6 +25,9 @@ public final class RoomQueue extends BatchQueue {
     /** Without a receipt in this time, the origin dials the destination. Only receipts extend it. */
     private static final long RECEIPT_TIMEOUT_MILLIS = 30_000;
 
+    /** A destination that answers a probe again has this long to get the batches from its homes, which saves a handshake. */
+    private static final long RETURN_TIMEOUT_MILLIS = 15_000;
+
     /** Below {@link ConnectionPlanner#LEASE_MILLIS}. */
     private static final long ROOM_POLL_MILLIS = 2000;
 
@@ -241,7 +244,10 @@ public final class RoomQueue extends BatchQueue {
         long contactStartMillis = lane.findContactStartMillis(destination);
         long waitStartMillis =
                 Math.max(progressMillis, Math.max(contactStartMillis, lane.getLastBackloggedReceiptMillis()));
-        return contactStartMillis == Scheduler.NEVER || now - waitStartMillis >= RECEIPT_TIMEOUT_MILLIS;
+        boolean hasJustReturned =
+                !destination.isUnreachable() && now - destination.getRecoveredMillis() < RETURN_TIMEOUT_MILLIS;
+        return contactStartMillis == Scheduler.NEVER
+                || (now - waitStartMillis >= RECEIPT_TIMEOUT_MILLIS && !hasJustReturned);
     }
 
     private void updateRank(@Nullable Backlog backlog) {

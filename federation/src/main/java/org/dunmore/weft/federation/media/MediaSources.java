@@ -51,7 +51,8 @@ final class MediaSources {
                 replica.getRoom().getId(),
                 self,
                 replica.getMembers().stream()
-                        .filter(peer -> !unreachableNames.contains(peer.getName()))
+                        .filter(peer -> !unreachableNames.contains(peer.getName())
+                                || replica.getDissemination().needsNoDial(peer))
                         .toList(),
                 new PublishedSites());
     }

@@ -41,6 +41,9 @@ public interface Dissemination {
     /** Returns whether {@code peer} must learn that this server holds its tips, or it would send them again in a batch. */
     boolean confirmsTips(Peer peer);
 
+    /** Returns whether {@code peer} gets the room through homes in place of a link, so that its absence shows no outage. */
+    boolean needsNoDial(Peer peer);
+
     /** Returns when {@code peer} left the tree, or the distant past if it is present. */
     long getAbsenceStartMillis(Peer peer);
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +48,9 @@ public final class RoomBatches implements BatchRoutes {
     private final Replicator replicator;
     private final BiConsumer<Peer, RoomId> importListener;
     private final SectionImports imports;
+    private final MemberProbes probes;
     private final Alarm alarm;
-    private final Map<Peer, PeerRooms> roomsByPeer = new HashMap<>();
+    private final Map<Peer, PeerRooms> roomsByPeer = new LinkedHashMap<>();
 
     /** The servers that have or had a {@link RoomMember} in each room. */
     private final Map<Room, Set<PeerRooms>> peersByRoom = new HashMap<>();
@@ -70,6 +72,7 @@ public final class RoomBatches implements BatchRoutes {
         this.importListener = importListener;
         context = new BatchContext(node, peers, lane, receipts, serverLog);
         imports = new SectionImports(context, new ImportListener());
+        probes = new MemberProbes(context, roomsByPeer.keySet());
         alarm = new Alarm(node.scheduler(), this::processChanges);
         lane.setHandler(new LaneHandler());
         node.rooms().addAppendListener(this::handleChanged);
@@ -130,6 +133,9 @@ public final class RoomBatches implements BatchRoutes {
         PeerRooms rooms = roomsByPeer.get(peer);
         if (rooms != null) {
             rooms.handlePeerChanged();
+            if (peer.isUnreachable()) {
+                probes.scheduleProbe();
+            }
         }
     }
 
@@ -278,6 +284,7 @@ public final class RoomBatches implements BatchRoutes {
         @Override
         public void handlePathChanged(Peer peer) {
             replicator.handlePeerChanged(peer);
+            handlePeerChanged(peer);
         }
     }
 

@@ -39,6 +39,9 @@ final class RoomMember {
     /** A connected member has this long to join the tree. */
     private static final long LINK_MILLIS = 5000;
 
+    /** After a member's request, it gets batches for this long although the tree claims to reach it, since a relay may withhold. */
+    private static final long DISTRUST_MILLIS = 3_600_000;
+
     /** A read receipt waits this long for a reply, or for a later receipt. */
     private static final long RECEIPT_DELAY_MILLIS = 2000;
 
@@ -74,6 +77,7 @@ final class RoomMember {
     /** Whether only a connection can carry the next pack. */
     private boolean needsConnection;
 
+    private long lastRequestMillis = Scheduler.DISTANT_PAST;
     private int queuedCount;
     private int queuedRepairCount;
 
@@ -275,6 +279,7 @@ final class RoomMember {
         }
         if (!section.requestHeads().isEmpty()) {
             context.serverLog().revokeReceipt(room, peer.getName());
+            lastRequestMillis = context.getNow();
             if (queuedRepairCount > 0 || repair.getExport() != null) {
                 // The request has crossed its answer. If it has not, the tips have it repeated.
                 needsTips = true;
@@ -293,7 +298,10 @@ final class RoomMember {
         Connection connection = peer.getConnection();
         Dissemination tree = replica.getDissemination();
         if (connection == null) {
-            return !replica.isJoined() || !isAdmitted || tree.isAbsent(peer);
+            return !replica.isJoined()
+                    || !isAdmitted
+                    || tree.isAbsent(peer)
+                    || context.getNow() - lastRequestMillis < DISTRUST_MILLIS;
         }
         return replica.isJoined()
                 && tree.isAbsent(peer)

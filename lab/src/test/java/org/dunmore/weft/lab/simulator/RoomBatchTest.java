@@ -7,9 +7,13 @@ import static org.dunmore.weft.lab.simulator.RoomBatchFixture.HUB_SIZE;
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RoomGateway.BatchProgress;
+import org.dunmore.weft.federation.media.MediaService;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.ReadReceipt;
 import org.dunmore.weft.lab.simulator.HomesTest.Federation;
 import org.junit.jupiter.api.Test;
@@ -139,6 +143,49 @@ class RoomBatchTest {
         }
         assertThat(camps.origin.getNode().getConnections())
                 .noneMatch(connection -> connection.getPeer().getName().equals(camps.destination.getName()));
+    }
+
+    @Test
+    void fileArrivesFromAnOnlineCampThatTheRoomDoesNotDial() {
+        RoomBatchFixture camps = new RoomBatchFixture(2);
+        MemoryMediaFiles uploads = new MemoryMediaFiles(camps.simulation, camps.origin);
+        MemoryMediaFiles downloads = new MemoryMediaFiles(camps.simulation, camps.destination);
+        var _ = camps.origin.getNode().startMedia(uploads, camps.origin.getProcess()::getView, _ -> -1);
+        MediaService service =
+                camps.destination.getNode().startMedia(downloads, camps.destination.getProcess()::getView, _ -> -1);
+        RoomId roomId = camps.createRoom(camps.origin, camps.destination);
+        camps.disconnectCamps();
+        SimulatedUser user = camps.getUser(camps.origin);
+        MediaId mediaId = uploads.addUpload(user.id(), 2000);
+        String content = "{\"msgtype\":\"m.file\",\"url\":\"mxc://" + camps.origin.getName() + "/" + mediaId + "\"}";
+        EventId eventId = camps.simulation.awaitResult(
+                user.sendEvents(roomId, List.of(user.createBody(EventTypes.MESSAGE, null, content))));
+        camps.network.healNetwork();
+        camps.awaitEvent(camps.destination, roomId, eventId);
+        camps.simulation.runFor(1000);
+
+        camps.destination.getProcess().runTask(() -> {
+            var _ = service.openFile(mediaId, camps.getUser(camps.destination).id(), 0);
+        });
+        camps.simulation.runFor(15_000);
+
+        assertThat(downloads.hasFile(mediaId)).isTrue();
+    }
+
+    @Test
+    void idleMemberStopsCountingAsUnreachableAfterAHeal() {
+        RoomBatchFixture camps = new RoomBatchFixture(2);
+        camps.createRoom(camps.origin, camps.destination);
+        camps.disconnectCamps();
+        camps.homes.startContact(camps.origin);
+        camps.simulation.runFor(600_000);
+        Peer peer = camps.origin.getNode().getDirectory().getPeer(camps.destination.getName());
+        assertThat(peer.isUnreachable()).isTrue();
+
+        camps.network.healNetwork();
+        camps.simulation.runFor(90_000);
+
+        assertThat(peer.isUnreachable()).isFalse();
     }
 
     @Test

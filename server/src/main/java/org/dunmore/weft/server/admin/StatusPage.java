@@ -93,7 +93,7 @@ final class StatusPage {
                                         entry.getValue().queueCount(),
                                         entry.getValue().byteCount() >> 10)));
         return Html.format(
-                "<h2>Room keys and device messages</h2><p>This server's own await {}. It holds those of others for {}.{}</p>{}",
+                "<h2>Batches for camps</h2><p>This server's own await {}. It holds those of others for {}.{}</p>{}",
                 Html.formatCount(mailbox.pendingDestinations().size(), "server"),
                 Html.formatCount(mailbox.held().size(), "server"),
                 homes,
