@@ -2,10 +2,12 @@ package org.dunmore.weft.lab.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Networks whose heal is late. Each takes about a minute to simulate. */
 @Tag("slow")
@@ -61,12 +63,24 @@ class LateHealTest {
                 .isLessThan(15 + 1.25 * await.get("floor_seconds").asDouble());
     }
 
+    /** About one seed in six meets the target by chance. The test ends at the first miss. */
     @Test
+    @ExpectedToFail(value = "hostile servers take half of the thin link", withExceptions = AssertionError.class)
     void sidesThatOnePairJoinsHealWithinTheirTarget() {
-        SweepResult result = SweepResult.simulateNetwork(new ScenarioGenerator(700_180));
+        ObjectNode source =
+                (ObjectNode) new ScenarioGenerator(700_180).getScenario().source();
+        for (long seed : List.of(700_180L, 1L, 2L, 3L)) {
+            Scenario scenario =
+                    ScenarioParser.parseScenario(source.put("seed", seed).toString());
 
-        assertThat(result.listMisses())
-                .as(result.formatLine())
-                .doesNotContain(SweepResult.Check.P4, SweepResult.Check.TARGET);
+            JsonNode report = new SimulatedRun(
+                            scenario, new SimulatedRun.Options(1, SweepResult.BODIES_PER_EVENT, 1, false))
+                    .runScenario();
+
+            assertThat(report.get("failure")).as("seed %d", seed).isNull();
+            assertThat(report.at("/awaits/0/seconds").asDouble())
+                    .as("seed %d", seed)
+                    .isLessThanOrEqualTo(report.at("/awaits/0/target_seconds").asDouble());
+        }
     }
 }
