@@ -21,6 +21,7 @@ def create_scenario(options: argparse.Namespace) -> dict[str, object]:
         for index in range(options.hub_servers)
     )
     camps = [index for index in range(options.servers) if index not in hub]
+    group_count = options.groups
     uplinks = []
     for index in camps:
         rate = generator.choice(UPLINK_MBIT_S)
@@ -60,10 +61,10 @@ def create_scenario(options: argparse.Namespace) -> dict[str, object]:
             *fills,
             {
                 "do": "await_delivery",
-                "groups": [format_indexes(camps[first :: options.groups]) for first in range(options.groups)],
+                "groups": [format_indexes(camps[first::group_count]) for first in range(group_count)],
                 "contact_s": options.contact_seconds,
                 "pause_s": 30,
-                "max_contacts": 4 * options.groups,
+                "max_contacts": 4 * group_count,
             },
         ],
     }

@@ -5,8 +5,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.RoomGateway.BatchProgress;
 import tools.jackson.databind.node.ArrayNode;
@@ -17,7 +18,7 @@ final class DeliveryRanges {
     /** A room with more servers uses no batches. */
     private static final int MAX_SERVER_COUNT = 8;
 
-    private static final int MAX_EXAMINED_COUNT = 500;
+    private static final int MAX_EXAMINED_COUNT = 200;
 
     private DeliveryRanges() {}
 
@@ -31,12 +32,9 @@ final class DeliveryRanges {
         List<String> otherNames =
                 joinedNames.stream().filter(name -> !name.equals(serverName)).toList();
         BatchProgress laterProgress = BatchProgress.NONE;
-        for (int position = room.getLength() - 1;
-                position >= Math.max(0, room.getLength() - MAX_EXAMINED_COUNT);
-                position--) {
-            if (!Identifiers.isUserOfServer(room.getEvent(position).getSender(), serverName)) {
-                continue;
-            }
+        Branch branch = room.getServers().findLatestBranch(serverName);
+        int position = branch == null ? -1 : branch.getHeadPosition();
+        for (int count = 0; count < MAX_EXAMINED_COUNT && position >= 0; count++) {
             BatchProgress progress = findProgress(gateway, room, position, otherNames);
             if (progress == BatchProgress.NONE) {
                 return;
@@ -51,6 +49,8 @@ final class DeliveryRanges {
                 return;
             }
             laterProgress = progress;
+            StoredEvent event = room.getEvent(position);
+            position = event.getSequence() > 1 ? event.getParentPositions()[0] : -1;
         }
     }
 
