@@ -196,6 +196,9 @@ final class UploadArchiver {
         }
         if (unarchivedCount == 0) {
             newUploadsByUser.clear();
+        } else if (context.commitGate().hasBacklog()) {
+            // This wait is short, so it does not lengthen the delay of the next step.
+            return completedFuture(true);
         } else if (context.commitGate().isStorageAvailable()
                 && budget.mayAppend()
                 && !(service.isServingOtherSite() && intervalByteCount >= MediaManifest.BLOCK_BYTES)) {

@@ -15,6 +15,11 @@ public interface CommitGate {
     /** Returns false while the disk is nearly full. Requests that would write must then be refused. */
     boolean isStorageAvailable();
 
+    /** Returns whether a bulk writer should wait, because a confirmation waits for all earlier writes. */
+    default boolean hasBacklog() {
+        return false;
+    }
+
     /** Returns whether a request that can free space may write, as it may on most full disks. */
     default boolean permitsCleanup() {
         return isStorageAvailable();

@@ -133,6 +133,7 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     }
 
     /** Returns whether bulk writers should wait for {@link Listener#onBacklogReduced}. On a fast disk, one batch may wait for another. */
+    @Override
     public boolean hasBacklog() {
         return pendingBytes >= EAGER_BATCH_BYTES
                 || (isDiskSlow && ((runningCommit != null && runningCommit.isLarge()) || awaitsFlush()));
