@@ -21,10 +21,20 @@ A client sent a message 100 ms after each confirmation. These are single runs on
 The purge now takes four times as long beside a steady sender. Part of that is an artifact: the test's kernel keeps dirty pages for 600 s, so the mirror was never written before. With the usual 30 s it is, in bursts.
 The mirror's slices are skipped until 10 s after a catch-up, which needs the bandwidth.
 
-## What remains
+## Heals and purges
 
-- **A purge misses 1 s.** A second run took 1.7 s, and `strace` showed two causes. RocksDB's `bytes_per_sync` leaves the last MiB of each file to its final sync, which takes 0.5 s. Direct I/O would avoid that, but the mirror would then read each file from the disk. And one sync of the log took 1.1 s by itself, probably for earlier writes that nobody had waited for. A purge that rewrites only what holds erased data would make it rare.
-- **A heal delays a confirmation by 4.7 s**, as before. A commit holds up to 4 MiB of imported events, and a confirmation waits for up to three. The import of gaps should pause while more than about 100 ms of writes are pending.
+After that, a heal still delayed a confirmation by 4.7 s, and a purge by 1.9 s. The same test gave these slowest confirmations, in single runs unless several are listed:
+
+| Change, cumulative | Heal, s | Purge, s |
+|---|---|---|
+| Large packs wait while 512 KiB are pending, or on a slow disk while a large commit runs. The purge [copies less](full-disks.md). Commits use the ring below | 1.05; 0.72 | 1.17; 1.28 |
+| RocksDB's files are passed to the device as they are written. Large batches are synced on a slow disk | 0.99 | 0.87 |
+| A disk counts as slow until its first large commit. Large packs also wait for a flush | 0.50; 0.67 | 0.70; 0.82 |
+
+The heal takes 12 s instead of 10, and the purge 8 to 11 s instead of 75.
+
+`bytes_per_sync` leaves the last MiB of each file to its final sync, which takes 0.5 s there, and a flush has two files. Direct I/O would have cost every server its page cache. The listener for file writes runs on RocksDB's own thread, so it can wait for each slice.
+It always reports the offset 0, so the first version passed the same slice again and gained nothing. It does not yield to commits, because a commit may be waiting for that flush.
 
 ## Bytes written for a live event
 
@@ -36,10 +46,21 @@ With one client and 100 remote events a second, a server writes 4.8 kB an event 
 | Allocated with `fallocate` | 16,800; 20,900 | 2 |
 | Overwritten in place | 4,500; 8,600 | 1 |
 
-So `fallocate` would give about 3.9 kB an event, and miss the target of 3. A ring file that is overwritten in place would give about 1.5, and halve a confirmation on an SD card. It is not built, because the mirror, the purge and the checks of the log assume append-only files.
+`fallocate` would give about 3.9 kB an event, and miss the target of 3. RocksDB's recycled logs are overwritten in place, but the mirror, the purge and the checks of the log rely on its length.
+
+So the log stays as it is, and `SyncRing` holds a copy of its unsynced end, with offsets, in 256 KiB that are overwritten in place. An opening first appends what a power loss has taken, and no other code knows of the ring.
+The log itself is synced when the ring is full, for a commit above 16 KiB, and when RocksDB starts a new one. A purge overwrites the ring.
+
+| One run each | Before | With the ring |
+|---|---|---|
+| Bytes an event at 100 a second | 4,800 | 1,512 |
+| At 30 a second | 17,000 | 4,721 |
+| An idle confirmation at 22 ms a flush | 56 ms | 32 ms |
+
+Below 50 events a second each is a commit of one page, so only batching, which an idle server must not do, would write less. The runs of 40 s omit purges and most compactions.
 
 ## Joins
 
 Three failed joins of a room of 270 MB filled a disk of 320 MiB for good, because a purge needs free space. No message gives the size of a history in bytes, and one would not help with earlier releases.
 So `JoinSpace` extrapolates it from the first 4 MiB and the source's count of events. The same join now fails in 0.8 s. It takes 39 MiB until the next purge, and its repetitions take nothing.
-That sample refused a history of 40 MiB on a disk with 561 MiB free, because 200 long events preceded 60,000 short ones. So it is now also an eighth of the spare space.
+That sample refused a history of 40 MiB on a disk with 561 MiB free, because 200 long events preceded 60,000 short ones. So it is now also a share of the spare space. [full-disks.md](full-disks.md#joins) has the later changes.

@@ -26,7 +26,7 @@ import org.dunmore.weft.server.config.ConfigException;
 public final class DataVerifier {
     private DataVerifier() {}
 
-    /** The signatures to verify. Each takes twenty times as long as the other checks of its event. */
+    /** The signatures to verify. Each takes about five times as long as the other checks of its event. */
     public enum Signatures {
         ALL,
         /** Those of the ends of the chains, which cover all earlier events by their hashes. Only checksums cover the others. */

@@ -85,7 +85,7 @@ public final class SearchIndexer {
 
     private void indexNextBlock() {
         running = false;
-        // Times cost a twentieth of a filter, and bound a search's first page, so a busy loop stores them too.
+        // Times are much cheaper than a filter, and bound a search's first page, so a busy loop stores them too.
         boolean hasWork = !untimedRooms.isEmpty()
                 || (!pendingRooms.isEmpty() && context.pollInterval().getNanos() == 0);
         if (!hasWork || context.gateway().getCatchUpState() != RoomGateway.CatchUpState.NONE) {
