@@ -132,7 +132,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [sync-after-rollback](sync-after-rollback.md): One rule for `/sync` after a restore or a wipe.
 - [gap-delivery](gap-delivery.md): Delivering a gap to a client.
 - [first-sync-after-a-gap](first-sync-after-a-gap.md): The first `/sync` after millions of events.
-- [slow-disks](slow-disks.md): Confirmations go before uploads and purges.
+- [slow-disks](slow-disks.md): Confirmations go before uploads, heals and purges, and are synced in a ring.
+- [full-disks](full-disks.md): A purge rewrites only dead files, so leaving frees a full disk.
+- [large-histories](large-histories.md): A start, a backup and a search with 8 million events.
 - [remote-waits](remote-waits.md): A dead server or a slow link refuses no other request.
 - [unread-segments](unread-segments.md): No response waits for an unread count.
 - [unread-counts-and-windows](unread-counts-and-windows.md): Exact unread counts from bitmaps.
