@@ -5,6 +5,7 @@ import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.catchup.FetchPolicy.Relation;
 import org.dunmore.weft.federation.catchup.FetchPolicy.Report;
 import org.dunmore.weft.federation.catchup.FetchPolicy.Situation;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -228,12 +229,22 @@ public final class FetchScheduler {
                 && (!peer.isShared() || now - lastGapPackMillis < peer.getPeriodMillis())
                 && peer.getMinRoundTripMillis() < MAX_BYPASS_ROUND_TRIP_MILLIS
                 && !candidate.atCamp
+                && !hasShortQueue(peer)
                 && (!peer.isShared() || now >= slowFetchBackoff.getEndMillis())
                 && target.getMissingCount() * eventBytes >= 4L * GapSize.LARGE_BYTES
                 && FetchPolicy.isRelayLagging(
                         situation,
                         reportedGap.estimateMillis(target.getMissingCount(), now),
                         now - Math.max(idleSinceMillis, candidate.missingSinceMillis));
+    }
+
+    /** A gap can fill a short link with a queue that is under the 20 ms from which a path counts as saturated. */
+    private static boolean hasShortQueue(Peer peer) {
+        Connection connection = peer.getConnection();
+        return connection != null
+                && peer.isShared()
+                && peer.isOverWan()
+                && 2 * connection.getExpectedRoundTripMillis() > 3L * peer.getMinRoundTripMillis();
     }
 
     /** A report outlasts its end by a period, because a change of the source interrupts it. */
