@@ -109,13 +109,14 @@ public final class Database implements AutoCloseable {
     private @Nullable WriteBatch reusedBatch;
     private volatile @Nullable CommitMarker marker;
 
-    /** Null unless the database serves. Guarded by this object's monitor. */
+    /** Null unless the database serves, and had spare space at its opening. Guarded by this object's monitor. */
     private @Nullable SyncRing ring;
 
     /** Null unless the database serves. */
     private final @Nullable Scrubber scrubber;
 
     private final boolean mirrored;
+    private final boolean isCompactionDelayed;
     private final String lineageId;
     private final boolean copied;
     private final boolean mayLackWrites;
@@ -166,7 +167,10 @@ public final class Database implements AutoCloseable {
             throw new StorageException("cannot open data_directory " + directory, e);
         }
         options = new EngineOptions(!logFiles.isEmpty() || !hasDatabase(directory));
-        options.getOptions().setDisableAutoCompactions(delaysCompaction);
+        // Neither the ring nor the file with the changed options may take a full disk's last space.
+        boolean hasSpareSpace = getFreeBytes() >= GroupCommitter.RESERVE_BYTES;
+        isCompactionDelayed = delaysCompaction && hasSpareSpace;
+        options.getOptions().setDisableAutoCompactions(isCompactionDelayed);
         valueLog = new ValueLog(directory, mirrored ? mirror::copyFile : _ -> {});
         if (mirrored) {
             options.setMirror(mirror);
@@ -195,7 +199,10 @@ public final class Database implements AutoCloseable {
             if (mode == Mode.SERVE) {
                 mirror.startCopying(this::listLiveFiles);
                 prepareForWrites(version, damage);
-                openRing();
+                SyncRing.deleteFile(directory);
+                if (hasSpareSpace) {
+                    openRing();
+                }
                 storeReports();
             } else if (damage != null && mode != Mode.SALVAGE) {
                 throw new ConfigException(
@@ -247,9 +254,11 @@ public final class Database implements AutoCloseable {
      */
     public CompletableFuture<StorageException> startScrubbing() {
         try {
-            rocks.setOptions(MutableColumnFamilyOptions.builder()
-                    .setDisableAutoCompactions(false)
-                    .build());
+            if (isCompactionDelayed) {
+                rocks.setOptions(MutableColumnFamilyOptions.builder()
+                        .setDisableAutoCompactions(false)
+                        .build());
+            }
         } catch (RocksDBException e) {
             throw new StorageException("cannot write to " + directory, e);
         }
@@ -764,7 +773,7 @@ public final class Database implements AutoCloseable {
         try (SyncRing closed = ring) {
             if (closed != null) {
                 syncLogs();
-                closed.deleteFile();
+                SyncRing.deleteFile(directory);
             }
         } catch (IOException | RocksDBException e) {
             LOG.warn("cannot sync the write-ahead log in {}: {}", directory, e.getMessage());

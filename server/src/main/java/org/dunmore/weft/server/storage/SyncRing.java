@@ -48,11 +48,9 @@ final class SyncRing implements AutoCloseable {
     private int ringOffset;
     private int usedBytes = FILE_BYTES;
 
-    /** Replaces the ring of an earlier run, whose log must be durable or flushed. */
+    /** Call {@link #deleteFile} first. A new file avoids a defective sector. */
     SyncRing(Path directory) throws IOException {
         this.directory = directory;
-        // A new file avoids a defective sector.
-        Files.deleteIfExists(directory.resolve(FILE_NAME));
         ringFile = new RandomAccessFile(directory.resolve(FILE_NAME).toFile(), "rwd");
         try {
             eraseRecords();
@@ -167,8 +165,8 @@ final class SyncRing implements AutoCloseable {
         usedBytes = 0;
     }
 
-    /** Call it only after {@link #recordLogSync}. */
-    void deleteFile() throws IOException {
+    /** The logs must be synced or flushed. */
+    static void deleteFile(Path directory) throws IOException {
         Files.deleteIfExists(directory.resolve(FILE_NAME));
     }
 
