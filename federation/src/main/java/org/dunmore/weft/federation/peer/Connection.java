@@ -291,6 +291,7 @@ public final class Connection {
     public void setTrunkRole(TrunkRole value) {
         role = value;
         timeout.setTrunkRole(value);
+        writeWindow.setTrunkRole(value);
         LOG.debug("The connection to {} is a {}", peer.getName(), value);
     }
 

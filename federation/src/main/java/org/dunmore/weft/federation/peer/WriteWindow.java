@@ -7,6 +7,11 @@ final class WriteWindow {
     private static final int MIN_WINDOW_BYTES = PackChunk.MIN_BYTES;
     private static final int MAX_WINDOW_BYTES = 256 * 1024;
 
+    /** A circuit can have a few kB/s of its trunk, and its responses wait behind all that it has written. */
+    private static final int MIN_CIRCUIT_WINDOW_BYTES = 1400;
+
+    private static final int MIN_CIRCUIT_CHUNK_BYTES = 2000;
+
     /** The peer's requests wait while this much is unsent. */
     private static final int MAX_UNSENT_BYTES = 1 << 20;
 
@@ -14,12 +19,17 @@ final class WriteWindow {
     private static final long WRITE_TIMEOUT_MILLIS = 60_000;
 
     private final PathEstimator path;
+    private boolean isCircuit;
     private int unsentBytes;
     private long lastWrittenMillis;
     private double recentWrittenBytes;
 
     WriteWindow(PathEstimator path) {
         this.path = path;
+    }
+
+    void setTrunkRole(TrunkRole role) {
+        isCircuit = role == TrunkRole.CIRCUIT;
     }
 
     void recordQueued(int frameBytes, long now) {
@@ -44,7 +54,8 @@ final class WriteWindow {
     }
 
     int getChunkBytes() {
-        return Math.clamp(getWindowBytes() / 2, PackChunk.MIN_BYTES, PackChunk.MAX_BYTES);
+        return Math.clamp(
+                getWindowBytes() / 2, isCircuit ? MIN_CIRCUIT_CHUNK_BYTES : PackChunk.MIN_BYTES, PackChunk.MAX_BYTES);
     }
 
     boolean acceptsPacks() {
@@ -62,6 +73,9 @@ final class WriteWindow {
 
     /** A quarter of a second of data keeps the link full, and bounds the wait of live events behind a gap. */
     private int getWindowBytes() {
-        return path.isWan() ? Math.clamp(getWriteRate() / 4, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES) : MAX_WINDOW_BYTES;
+        return path.isWan()
+                ? Math.clamp(
+                        getWriteRate() / 4, isCircuit ? MIN_CIRCUIT_WINDOW_BYTES : MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+                : MAX_WINDOW_BYTES;
     }
 }

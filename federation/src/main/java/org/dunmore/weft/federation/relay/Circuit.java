@@ -13,16 +13,6 @@ import org.jspecify.annotations.Nullable;
  * with the connection's rooms, and sends only within the credit that the other side has granted.
  */
 final class Circuit implements Connection.StreamWorker {
-    /** The initial credit in each direction. A live message waits behind it for 1 s at 256 kbit/s. */
-    static final int MIN_WINDOW_BYTES = 32 << 10;
-
-    /** Permits 14 Mbit/s over a round trip of 600 ms. */
-    private static final int MAX_WINDOW_BYTES = 1 << 20;
-
-    /** The window is this multiple of the bytes that were consumed in a round trip + {@link #MIN_PERIOD_MILLIS}. */
-    private static final int WINDOW_PERIOD_COUNT = 3;
-
-    private static final long MIN_PERIOD_MILLIS = 50;
     private static final int CHUNK_COST = 30;
 
     /** The owner of a circuit. */
@@ -42,7 +32,7 @@ final class Circuit implements Connection.StreamWorker {
     private final RelayLink link;
     private final Connection connection;
     private final int id;
-    private final int minWindowBytes;
+    private final CircuitWindow receiveWindow;
 
     /** Null unless the connection is this circuit's trunk. */
     private final @Nullable TrunkQueue trunk;
@@ -62,14 +52,15 @@ final class Circuit implements Connection.StreamWorker {
     Circuit(
             RelayLink link,
             int id,
-            int minWindowBytes,
+            CircuitWindow sendWindow,
+            CircuitWindow receiveWindow,
             @Nullable TrunkQueue trunk,
             Scheduler scheduler,
             Listener listener) {
-        this.minWindowBytes = minWindowBytes;
+        this.receiveWindow = receiveWindow;
         this.trunk = trunk;
-        sendCreditBytes = minWindowBytes;
-        receiveCreditBytes = minWindowBytes;
+        sendCreditBytes = sendWindow.minBytes;
+        receiveCreditBytes = receiveWindow.minBytes;
         this.link = link;
         this.id = id;
         this.scheduler = scheduler;
@@ -90,7 +81,7 @@ final class Circuit implements Connection.StreamWorker {
 
     void consumeBytes(int byteCount) {
         long elapsedMillis = scheduler.getNow() - periodStartMillis;
-        long periodMillis = MIN_PERIOD_MILLIS + connection.getPeer().getResponseRoundTripMillis();
+        long periodMillis = receiveWindow.getPeriodMillis(connection.getPeer().getResponseRoundTripMillis());
         if (elapsedMillis >= periodMillis) {
             previousPeriodBytes = periodBytes * periodMillis / elapsedMillis;
             periodBytes = 0;
@@ -98,10 +89,9 @@ final class Circuit implements Connection.StreamWorker {
         }
         periodBytes += byteCount;
         unconsumedBytes -= byteCount;
-        int windowBytes = Math.clamp(
-                WINDOW_PERIOD_COUNT * Math.max(periodBytes, previousPeriodBytes), minWindowBytes, MAX_WINDOW_BYTES);
+        int windowBytes = receiveWindow.computeBytes(Math.max(periodBytes, previousPeriodBytes));
         int creditBytes = windowBytes - unconsumedBytes - receiveCreditBytes;
-        if (!closed && creditBytes >= minWindowBytes / 4) {
+        if (!closed && creditBytes >= receiveWindow.minBytes / 4) {
             receiveCreditBytes += creditBytes;
             sendControlMessage(new RelayMessage.Credit(id, creditBytes));
         }
@@ -118,7 +108,7 @@ final class Circuit implements Connection.StreamWorker {
     }
 
     void handleCredit(int byteCount) {
-        sendCreditBytes = Math.min(MAX_WINDOW_BYTES, sendCreditBytes + byteCount);
+        sendCreditBytes = Math.min(CircuitWindow.MAX_BYTES, sendCreditBytes + byteCount);
         scheduleData(0);
     }
 

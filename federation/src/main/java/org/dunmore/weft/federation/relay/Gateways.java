@@ -12,6 +12,7 @@ import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.RelayMessage.TrunkOpen;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class Gateways {
 
     private record Key(String site, String remoteSite, int trunkIndex) {}
 
+    private final Scheduler scheduler;
     private final PeerManager peers;
     private final Peer self;
     private final Map<String, RelayLink> links;
@@ -37,6 +39,7 @@ final class Gateways {
 
     /** {@code links} is a view of the direct connections, by peer name. */
     Gateways(NodeContext context, PeerManager peers, Map<String, RelayLink> links) {
+        scheduler = context.scheduler();
         this.peers = peers;
         this.links = links;
         self = peers.getDirectory().getPeer(context.getServerName());
@@ -107,7 +110,7 @@ final class Gateways {
             }
             if (candidate.isUnreachable()) {
                 peers.getPlanner().requestProbe(candidate, DialPriority.SEARCH);
-            } else if (maySupportTrunks(candidate) && !candidate.isOverWan() && !candidate.isOverdue()) {
+            } else if (isEligible(candidate) && !candidate.isOverWan() && !candidate.isOverdue()) {
                 peers.getPlanner().requestConnection(candidate, DialPriority.REQUIRED);
                 return findLink(candidate);
             }
@@ -160,8 +163,12 @@ final class Gateways {
 
     private List<Peer> listRemoteGateways(String remoteSite) {
         return listCandidates(remoteSite, remoteSite, getTrunkIndex(self, remoteSite)).stream()
-                .filter(this::maySupportTrunks)
+                .filter(this::isEligible)
                 .toList();
+    }
+
+    private boolean isEligible(Peer candidate) {
+        return maySupportTrunks(candidate) && !candidate.isOnProbation(scheduler.getNow());
     }
 
     private void requestTrunk(Peer gateway) {

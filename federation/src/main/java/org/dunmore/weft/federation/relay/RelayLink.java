@@ -2,7 +2,6 @@ package org.dunmore.weft.federation.relay;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.TrunkRole;
@@ -13,12 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The relay protocol's state on one direct connection. */
 final class RelayLink {
-    /** The least credit between a server and its gateway. A live event waits behind it while the trunk is full. */
-    private static final int SITE_WINDOW_BYTES = 6 << 10;
-
-    /** The least credit on a trunk, which covers the repair of a lost packet. */
-    private static final int TRUNK_WINDOW_BYTES = 128 << 10;
-
     final Connection connection;
 
     /** By the ID that this side sends. */
@@ -44,27 +37,24 @@ final class RelayLink {
     Circuit openCircuit(boolean forward, String serverName, Circuit.Listener listener) {
         int id = allocateCircuitId();
         sendMessage(new RelayMessage.Open(id, forward, serverName));
-        return addCircuit(id, Circuit.MIN_WINDOW_BYTES, null, listener);
+        return addCircuit(id, listener);
     }
 
-    Circuit openTrunkCircuit(long callerHash, long targetHash, Circuit.Listener listener) {
-        int id = allocateCircuitId();
-        int windowBytes = getPeer().isShared() ? TRUNK_WINDOW_BYTES : SITE_WINDOW_BYTES;
-        Circuit circuit = addCircuit(id, windowBytes, findTrunk(), listener);
-        circuit.sendControlMessage(new RelayMessage.TrunkOpen(id, windowBytes, callerHash, targetHash));
+    /** {@code isGateway} says that this server forwards the circuit, and is not its end. */
+    Circuit openTrunkCircuit(long callerHash, long targetHash, boolean isGateway, Circuit.Listener listener) {
+        RelayMessage.TrunkOpen request =
+                new RelayMessage.TrunkOpen(allocateCircuitId(), !getPeer().isShared(), callerHash, targetHash);
+        Circuit circuit = addTrunkCircuit(request.circuitId(), request.withinSite(), isGateway, listener);
+        circuit.sendControlMessage(request);
         return circuit;
     }
 
-    Circuit acceptTrunkCircuit(RelayMessage.TrunkOpen request, Circuit.Listener listener) {
-        if (request.windowBytes() < SITE_WINDOW_BYTES || request.windowBytes() > TRUNK_WINDOW_BYTES) {
-            throw new MalformedDataException("circuit window " + request.windowBytes() + " is outside "
-                    + SITE_WINDOW_BYTES + " to " + TRUNK_WINDOW_BYTES);
-        }
-        return addCircuit(getOwnId(request), request.windowBytes(), findTrunk(), listener);
+    Circuit acceptTrunkCircuit(RelayMessage.TrunkOpen request, boolean isGateway, Circuit.Listener listener) {
+        return addTrunkCircuit(getOwnId(request), request.withinSite(), isGateway, listener);
     }
 
     Circuit acceptCircuit(RelayMessage.Open request, Circuit.Listener listener) {
-        return addCircuit(getOwnId(request), Circuit.MIN_WINDOW_BYTES, null, listener);
+        return addCircuit(getOwnId(request), listener);
     }
 
     void refuseCircuit(RelayMessage.CircuitMessage request) {
@@ -95,8 +85,27 @@ final class RelayLink {
         return trunk;
     }
 
-    private Circuit addCircuit(int id, int windowBytes, @Nullable TrunkQueue queue, Circuit.Listener listener) {
-        Circuit circuit = new Circuit(this, id, windowBytes, queue, scheduler, listener);
+    private Circuit addTrunkCircuit(int id, boolean withinSite, boolean isGateway, Circuit.Listener listener) {
+        CircuitWindow toGateway = withinSite ? CircuitWindow.TO_GATEWAY : CircuitWindow.TRUNK;
+        CircuitWindow toEnd = withinSite ? CircuitWindow.ORDINARY : CircuitWindow.TRUNK;
+        return registerCircuit(
+                id,
+                new Circuit(
+                        this,
+                        id,
+                        isGateway ? toEnd : toGateway,
+                        isGateway ? toGateway : toEnd,
+                        findTrunk(),
+                        scheduler,
+                        listener));
+    }
+
+    private Circuit addCircuit(int id, Circuit.Listener listener) {
+        return registerCircuit(
+                id, new Circuit(this, id, CircuitWindow.ORDINARY, CircuitWindow.ORDINARY, null, scheduler, listener));
+    }
+
+    private Circuit registerCircuit(int id, Circuit circuit) {
         circuits.put(id, circuit);
         connection.setHasCircuits(true);
         return circuit;

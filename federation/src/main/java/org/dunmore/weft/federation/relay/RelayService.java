@@ -66,7 +66,7 @@ final class RelayService {
 
     /** Accepts a circuit whose bytes wait for {@link Splice#openNextHop}. */
     Splice acceptTrunkCircuit(RelayLink source, RelayMessage.TrunkOpen request) {
-        return new Splice(source.getPeer(), true, end -> source.acceptTrunkCircuit(request, end));
+        return new Splice(source.getPeer(), true, end -> source.acceptTrunkCircuit(request, true, end));
     }
 
     private void closeLargestQueues() {
@@ -105,7 +105,7 @@ final class RelayService {
             joinEnd(new Splice(
                     link.getPeer(),
                     true,
-                    end -> link.openTrunkCircuit(request.callerHash(), request.targetHash(), end)));
+                    end -> link.openTrunkCircuit(request.callerHash(), request.targetHash(), true, end)));
         }
 
         boolean isClosed() {

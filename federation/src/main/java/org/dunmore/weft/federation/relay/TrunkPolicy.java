@@ -44,7 +44,7 @@ final class TrunkPolicy {
         if (!permitsCircuit(target)
                 || !gateways.maySupportTrunks(target)
                 || gateways.isTrunkPeer(target)
-                || (target.getMinRoundTripMillis() >= 0 && target.getMinRoundTripMillis() < MIN_ROUND_TRIP_MILLIS)) {
+                || findRoundTripMillis(target) < MIN_ROUND_TRIP_MILLIS) {
             return null;
         }
         RelayLink gateway = null;
@@ -57,7 +57,7 @@ final class TrunkPolicy {
 
     Circuit openCircuit(RelayLink gateway, Peer target, Circuit.Listener listener) {
         Peer self = peers.getDirectory().getPeer(context.getServerName());
-        return gateway.openTrunkCircuit(self.getNameHash(), target.getNameHash(), listener);
+        return gateway.openTrunkCircuit(self.getNameHash(), target.getNameHash(), false, listener);
     }
 
     boolean acceptsCircuit(Peer gateway, Peer caller) {

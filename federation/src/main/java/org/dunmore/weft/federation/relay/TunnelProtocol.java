@@ -122,7 +122,14 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
         RouteFinder.Route route =
                 new RouteFinder.Route(gateway, Math.max(0, trunkPolicy.findRoundTripMillis(caller)), false);
         handshakes.add(new Tunnel(
-                scheduler, this, caller, route, true, false, 0, end -> gateway.acceptTrunkCircuit(request, end)));
+                scheduler,
+                this,
+                caller,
+                route,
+                true,
+                false,
+                0,
+                end -> gateway.acceptTrunkCircuit(request, false, end)));
         return true;
     }
 

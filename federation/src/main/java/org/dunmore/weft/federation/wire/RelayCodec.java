@@ -23,7 +23,7 @@ final class RelayCodec {
             case RelayMessage.TrunkOpen m ->
                 out.writeByte(209)
                         .writeVarint(m.circuitId())
-                        .writeVarint(m.windowBytes())
+                        .writeBoolean(m.withinSite())
                         .writeLong(m.callerHash())
                         .writeLong(m.targetHash());
             case RelayMessage.Data m ->
@@ -41,7 +41,7 @@ final class RelayCodec {
             case 208 -> new RelayMessage.Unwatch(readServerName(in));
             case 44 -> new RelayMessage.Route(readServerName(in), in.readVarint());
             case 45 -> new RelayMessage.Open(in.readVarint(), in.readBoolean(), readServerName(in));
-            case 209 -> new RelayMessage.TrunkOpen(in.readVarint(), in.readVarint(), in.readLong(), in.readLong());
+            case 209 -> new RelayMessage.TrunkOpen(in.readVarint(), in.readBoolean(), in.readLong(), in.readLong());
             case 46 ->
                 new RelayMessage.Data(
                         in.readVarint(), in.readSizedBytes(RelayMessage.Data.MAX_BYTES, "circuit data length"));

@@ -32,9 +32,9 @@ public sealed interface RelayMessage {
     /**
      * Opens one hop of a circuit between two sites. The hashes are those of {@code Peer.getNameHash}.
      *
-     * @param windowBytes the initial credit of this hop in each direction
+     * @param withinSite whether this hop joins an end to its gateway, which sets its initial credit
      */
-    record TrunkOpen(int circuitId, int windowBytes, long callerHash, long targetHash) implements CircuitMessage {
+    record TrunkOpen(int circuitId, boolean withinSite, long callerHash, long targetHash) implements CircuitMessage {
         public static final String FEATURE = "trunks";
     }
 

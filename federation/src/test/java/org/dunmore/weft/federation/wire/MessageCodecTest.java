@@ -162,7 +162,7 @@ class MessageCodecTest {
             new Message.Relay(new RelayMessage.Unwatch("east.test")),
             new Message.Relay(new RelayMessage.Route("east.test", 600)),
             new Message.Relay(new RelayMessage.Open(2, true, "east.test")),
-            new Message.Relay(new RelayMessage.TrunkOpen(2, 6144, -1, 1)),
+            new Message.Relay(new RelayMessage.TrunkOpen(2, true, -1, 1)),
             new Message.Relay(new RelayMessage.Data(2, bytes)),
             new Message.Relay(new RelayMessage.Credit(3, 4096)),
             new Message.Relay(new RelayMessage.Close(3)),

@@ -234,8 +234,12 @@ public final class ServerProcess implements TimeSource {
                 .filter(other -> other.getName().equals(peerName))
                 .findAny()
                 .orElseThrow();
-        return new SimulatedTlsSession(
-                identity.certificate(), client, listener, frame -> simulation.notifyFrameSent(server, peer, frame));
+        return new SimulatedTlsSession(identity.certificate(), client, listener, frame -> {
+            simulation.notifyFrameSent(server, peer, frame);
+            if (node.getRelays().findGatewayName(peerName) != null) {
+                simulation.getNetwork().recordCircuitFrame(server, peer, frame);
+            }
+        });
     }
 
     private void executeTask(Runnable task) {

@@ -163,6 +163,14 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** Moves a frame that enters a circuit over a trunk from the cause {@code relayed} to its own. */
+    void recordCircuitFrame(SimulatedServer source, SimulatedServer target, byte[] frame) {
+        if (accounting != null) {
+            getRoute(source, target).attributePayload("relayed", -frame.length);
+            recordDelivery(source, target, frame);
+        }
+    }
+
     void addServer(SimulatedServer server) {
         serversByAddress.put(server.getAddress(), server);
         interfaces.add(new SimulatedLink(LOCAL_BITS_PER_SECOND, LOCAL_DELAY_MICROS, 0, LOCAL_QUEUE_MICROS));

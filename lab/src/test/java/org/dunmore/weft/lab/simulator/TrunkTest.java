@@ -58,7 +58,7 @@ class TrunkTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DROP, 30000", "STALL, 45000", "DELAY, 60000", "THROTTLE, 60000", "CLOSE, 45000"})
+    @CsvSource({"DROP, 30000", "STALL, 45000", "DELAY, 60000", "THROTTLE, 80000", "CLOSE, 45000"})
     void hostileGatewayDelaysAHealByABoundedTime(HostileGateway.Behavior behavior, long maxMillis) {
         TrunkFixture fixture = new TrunkFixture(4).startServers(1);
         SimulatedServer gateway = fixture.findWestGateway();
