@@ -288,6 +288,11 @@ public final class Connection {
         hasCircuits = value;
     }
 
+    /** Returns whether the connection's bytes cross a trunk. */
+    public boolean isCircuit() {
+        return role == TrunkRole.CIRCUIT;
+    }
+
     public void setTrunkRole(TrunkRole value) {
         role = value;
         timeout.setTrunkRole(value);

@@ -15,6 +15,9 @@ import org.dunmore.weft.federation.wire.Message.RangeRequest;
 
 /** The subscriber's end of one stream's ranges: what it has requested, what the source owes, and how fast that arrives. */
 final class InboundRanges {
+    /** A response can wait this long on a full trunk. A further source that did not await it would repeat its range. */
+    private static final long TRUNK_QUEUE_MILLIS = 6000;
+
     /** The rate is measured in thousandths of an event, because a chunk may hold less than one. */
     private static final double RATE_SCALE = 1000;
 
@@ -161,8 +164,9 @@ final class InboundRanges {
 
     /** Returns whether a request has been unanswered for two periods of the path without its congestion. */
     boolean isResponseLate() {
+        long queueMillis = connection.isCircuit() ? TRUNK_QUEUE_MILLIS : 0;
         return awaitsResponse()
-                && local.getNow() - requestMillis > 2 * connection.getPeer().getHandshakePeriodMillis();
+                && local.getNow() - requestMillis > 2 * connection.getPeer().getHandshakePeriodMillis() + queueMillis;
     }
 
     boolean awaitsReassignment() {
