@@ -46,6 +46,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [live-bytes](live-bytes.md): The bytes of a live event between sites.
 - [pack-overhead](pack-overhead.md): What crosses into a returning site, and what a pack costs for each origin.
 - [binary-texts](binary-texts.md): Encrypted content in binary, and small gaps in the live encoding.
+- [trunks](trunks.md): Circuits over two shared connections between large sites, and why they need no grants.
 - [late-on-full-links](late-on-full-links.md): Failovers that filled the link that had made their parents late.
 - [field-faults](field-faults.md): An MTU black hole, a proxy that hides the round trip, and a restart without DNS.
 - [tls](tls.md): The JDK's TLS with ACCP and X25519.

@@ -21,8 +21,9 @@ final class Gateways {
     /** The trunks between two sites. Each has its own candidates at both. */
     static final int TRUNK_COUNT = 2;
 
-    /** Smaller sites have too few connections to share packets. */
-    private static final int MIN_SITE_SIZE = 24;
+    // Smaller sites, or two with fewer pairs of servers, have too few connections to gain from sharing packets.
+    private static final int MIN_SITE_SIZE = 16;
+    private static final int MIN_PAIR_COUNT = 1024;
 
     private static final int CANDIDATES_PER_TRUNK = 3;
 
@@ -69,7 +70,9 @@ final class Gateways {
 
     /** Returns whether {@code peer} is at another site, and both sites are large. */
     boolean isAcrossTrunk(Peer peer) {
-        return !isAtOwnSite(peer) && Math.min(getSiteSize(self), getSiteSize(peer)) >= MIN_SITE_SIZE;
+        return !isAtOwnSite(peer)
+                && Math.min(getSiteSize(self), getSiteSize(peer)) >= MIN_SITE_SIZE
+                && (long) getSiteSize(self) * getSiteSize(peer) >= MIN_PAIR_COUNT;
     }
 
     boolean isAtOwnSite(Peer peer) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Two sites on a satellite link, and a room for each of some pairs of servers across it. */
 final class TrunkFixture {
-    static final int LARGE_SITE_SIZE = 24;
+    static final int LARGE_SITE_SIZE = 32;
     static final int ROUND_TRIP_MILLIS = 600;
 
     /** A room whose only members are {@code west} and {@code east}, so that its events need their connection. */

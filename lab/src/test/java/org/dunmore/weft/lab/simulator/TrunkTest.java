@@ -1,11 +1,16 @@
 package org.dunmore.weft.lab.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.RelayMessage.TrunkOpen;
 import org.dunmore.weft.lab.simulator.TrunkFixture.Pair;
 import org.junit.jupiter.api.Test;
@@ -33,12 +38,12 @@ class TrunkTest {
 
         assertThat(fixture.measureDelivery(fixture.pairs)).isLessThan(12_000);
         assertThat(countHandshakes(fixture) - formerCount).isLessThan(15);
-        assertThat(fixture.pairs).filteredOn(Pair::usesTrunk).hasSizeGreaterThan(90);
+        assertThat(fixture.pairs).filteredOn(Pair::usesTrunk).hasSizeGreaterThan(120);
         assertThat(penalties).isEmpty();
     }
 
     @ParameterizedTest
-    @CsvSource({"23, 600", "24, 30"})
+    @CsvSource({"31, 600", "32, 30"})
     void smallOrNearSitesConnectDirectly(int siteSize, int roundTripMillis) {
         TrunkFixture fixture = new TrunkFixture(2, siteSize, roundTripMillis).startServers(1);
 
@@ -52,9 +57,59 @@ class TrunkTest {
         gapPairs.forEach(pair -> sendGap(fixture, pair, 300_000));
         fixture.simulation.runFor(8000);
 
-        assertThat(fixture.measureDelivery(fixture.pairs.subList(16, 24))).isLessThan(3500);
+        assertThat(fixture.measureDelivery(fixture.pairs.subList(16, 32))).isLessThan(3500);
         assertThat(gapPairs).anyMatch(pair -> !hasConverged(fixture, pair));
         assertThat(awaitConvergence(fixture, gapPairs)).isLessThan(20_000);
+    }
+
+    @Test
+    void circuitsDoNotStarveTheGapBetweenTheirGateways() {
+        TrunkFixture fixture = new TrunkFixture(9).startServers(1);
+        SimulatedServer west = fixture.findWestGateway();
+        List<Pair> gapPairs = fixture.pairs.stream()
+                .filter(pair -> west.getName().equals(pair.findWestGatewayName()))
+                .toList();
+        SimulatedServer east = fixture.eastServers.stream()
+                .filter(server ->
+                        gapPairs.stream().anyMatch(pair -> server.getName().equals(pair.findEastGatewayName())))
+                .findFirst()
+                .orElseThrow();
+        Pair gateways = new Pair(west, east, fixture.simulation.createRoom(List.of(west, east)));
+        gapPairs.forEach(pair -> sendGap(fixture, pair, 500_000));
+        fixture.simulation.runFor(4000);
+
+        sendGap(fixture, gateways, 30_000);
+        fixture.simulation.runFor(100);
+
+        assertThat(awaitConvergence(fixture, List.of(gateways))).isLessThan(10_000);
+        assertThat(gapPairs).noneMatch(pair -> hasConverged(fixture, pair));
+    }
+
+    @Test
+    void gatewayForwardsNoCircuitInAnotherServersName() {
+        TrunkFixture fixture = new TrunkFixture(10);
+        SimulatedServer forger = fixture.westServers.get(12);
+        long victimHash = computeNameHash(fixture.westServers.get(20));
+        Fixture.rewriteMessages(
+                forger,
+                message -> message instanceof Message.Relay(TrunkOpen request)
+                        ? new Message.Relay(new TrunkOpen(request.circuitId(), true, victimHash, request.targetHash()))
+                        : message);
+        fixture.startServers(1);
+        SimulatedServer target = fixture.eastServers.get(10);
+        List<SimulatedServer> senders = new ArrayList<>();
+        fixture.simulation.addFrameListener((source, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.Relay(TrunkOpen request)
+                    && request.callerHash() == victimHash
+                    && request.targetHash() == computeNameHash(target)) {
+                senders.add(source);
+            }
+        });
+
+        RoomId roomId = fixture.simulation.createRoom(List.of(target, forger));
+
+        assertThat(senders).containsOnly(forger);
+        assertThat(new Pair(forger, target, roomId).usesTrunk()).isFalse();
     }
 
     @ParameterizedTest
@@ -171,6 +226,10 @@ class TrunkTest {
                                 hello.run(),
                                 hello.release())
                         : message);
+    }
+
+    private static long computeNameHash(SimulatedServer server) {
+        return ByteBuffer.wrap(Sha256.hash(server.getName().getBytes(UTF_8))).getLong();
     }
 
     private static void sendGap(TrunkFixture fixture, Pair pair, int byteCount) {
