@@ -59,6 +59,7 @@ final class LinkAdvertiser {
     private Set<Integer> sentIndirectPresence = Set.of();
     private LinkMode sentMode = LinkMode.NONE;
     private Set<Integer> sentPresence = Set.of();
+    private long lastPresenceMillis;
     private int sentExpectedLength;
     private boolean sentSlowLink;
     private long lastDuplicateReportMillis = Scheduler.DISTANT_PAST;
@@ -133,7 +134,11 @@ final class LinkAdvertiser {
         // A removed peer that kept its last report would not look for a member that can show it the removal.
         Set<Integer> presence = link.isEager() && link.isMember() ? ownPresence : Set.of();
         Set<Integer> indirectEntries = link.isMember() && local.isJoined() ? indirectPresence : Set.of();
-        if (!presence.equals(sentPresence) || !indirectEntries.equals(sentIndirectPresence)) {
+        boolean hasChanged = !presence.equals(sentPresence) || !indirectEntries.equals(sentIndirectPresence);
+        long presenceMillis = hasChanged ? getPresenceDueMillis(presence) : Scheduler.NEVER;
+        if (now >= presenceMillis) {
+            presenceMillis = Scheduler.NEVER;
+            lastPresenceMillis = now;
             sentIndirectPresence = indirectEntries;
             sentPresence = presence;
             connection.sendMessage(new Presence(
@@ -142,7 +147,16 @@ final class LinkAdvertiser {
                             .limit(Presence.MAX_MEMBERS)
                             .toList()));
         }
-        return Math.min(reportBacklog(connection, now), announceTips(connection, now));
+        return Math.min(presenceMillis, Math.min(reportBacklog(connection, now), announceTips(connection, now)));
+    }
+
+    /** A report repeats the whole list, so between sites the small changes of a long one share a report in each period. */
+    private long getPresenceDueMillis(Set<Integer> presence) {
+        boolean isSmallChange = sentPresence.size() > Dissemination.LARGE_ROOM_SIZE
+                && 4 * Math.abs(presence.size() - sentPresence.size()) < sentPresence.size();
+        return isSmallChange && peer.isShared()
+                ? lastPresenceMillis + peer.getHandshakePeriodMillis()
+                : Scheduler.DISTANT_PAST;
     }
 
     /** Tells a peer that sends duplicates what this server holds by now, so that its stream skips ahead. */
