@@ -25,6 +25,9 @@ final class ParentSelector {
     /** A working parent is exchanged for an equally near one only after this long without a change or a large gap. */
     static final long SETTLE_MILLIS = 8000;
 
+    /** The pings that compare two links add under 5% to the bytes of this many events. */
+    private static final int EVENTS_PER_PING = 48;
+
     private final String serverName;
     private final PeerManager peers;
     private final DialRequests dials;
@@ -41,6 +44,8 @@ final class ParentSelector {
     private @Nullable Peer parent;
     private long parentSinceMillis;
     private long pongCheckMillis;
+    private int lengthAtLastPing;
+    private long lastPingMillis = Scheduler.DISTANT_PAST;
 
     /** A neighbor that has delivered what the tree did not, and how many events the parent had delivered by then. */
     private @Nullable Peer challenger;
@@ -200,7 +205,13 @@ final class ParentSelector {
                 .findFirst()
                 .orElse(null);
         if (alternative != null && current.isShared() && !replica.isGapReported()) {
-            penalties.saturatedLinks.sampleLink(current, alternative, now);
+            if (replica.getRoom().getLength() - lengthAtLastPing >= EVENTS_PER_PING && !peers.isHealing()) {
+                lastPingMillis = now;
+                lengthAtLastPing = replica.getRoom().getLength();
+                requireNonNull(current.getConnection()).measureQueueDelay();
+                requireNonNull(alternative.getConnection()).measureQueueDelay();
+            }
+            penalties.saturatedLinks.sampleLink(current, alternative, lastPingMillis, now);
             if (penalties.saturatedLinks.isAvoided(current, now)) {
                 return alternative;
             }

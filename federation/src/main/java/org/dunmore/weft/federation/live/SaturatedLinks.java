@@ -5,6 +5,7 @@ import java.util.Map;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
@@ -17,6 +18,9 @@ final class SaturatedLinks {
 
     /** A busy room is updated more often than this. */
     private static final long MAX_SAMPLE_INTERVAL_MILLIS = 5000;
+
+    /** The batches of a trunk add up to 160 ms to a ping. */
+    private static final long MIN_PING_QUEUE_MILLIS = 240;
 
     private static final long MIN_AVOIDANCE_MILLIS = 120_000;
     private static final long MAX_AVOIDANCE_MILLIS = 3_600_000;
@@ -31,18 +35,21 @@ final class SaturatedLinks {
     }
 
     private final Map<String, Link> linksBySite = new HashMap<>();
+    private final PeerManager peers;
     private final long saturatedMillis;
 
-    SaturatedLinks(Peer self) {
+    SaturatedLinks(PeerManager peers, Peer self) {
+        this.peers = peers;
         saturatedMillis = MIN_SATURATED_MILLIS + Math.floorMod(self.getNameHash(), MIN_SATURATED_MILLIS);
     }
 
-    /** Compares the link to a room's {@code parent} with that to an {@code alternative} at another site. */
-    void sampleLink(Peer parent, Peer alternative, long now) {
+    /** Compares the link to a room's {@code parent} with that to an {@code alternative} at another site, which the room last pinged at {@code pingMillis}. */
+    void sampleLink(Peer parent, Peer alternative, long pingMillis, long now) {
         if (isAvoided(parent, now)) {
             return;
         }
-        if (!hasQueue(parent) || hasQueue(alternative)) {
+        boolean hasRecentPings = now - pingMillis < MAX_SAMPLE_INTERVAL_MILLIS;
+        if (!hasQueue(parent, hasRecentPings) || hasQueue(alternative, hasRecentPings)) {
             Link link = linksBySite.get(parent.getSite());
             if (link != null) {
                 link.queuedLead--;
@@ -75,9 +82,16 @@ final class SaturatedLinks {
                         && (peer.isUnreachable() || now - peer.getRecoveredMillis() < MIN_AVOIDANCE_MILLIS));
     }
 
-    /** The gaps of other servers queue for a third of the round trip, and show no lasting load. */
-    private static boolean hasQueue(Peer peer) {
+    private boolean hasQueue(Peer peer, boolean hasRecentPings) {
         Connection connection = peer.getConnection();
-        return connection != null && connection.measureLiveQueueMillis() > peer.getMinRoundTripMillis() / 2;
+        if (connection == null || peers.isHealing()) {
+            return false;
+        }
+        // The gaps of other servers queue for a third of the round trip, and show no lasting load.
+        // A circuit has no TCP round trip of its own, and a packet that its trunk loses delays a ping by a round trip.
+        return connection.measureLiveQueueMillis() > peer.getMinRoundTripMillis() / 2
+                || (hasRecentPings
+                        && connection.getExpectedRoundTripMillis()
+                                > 2L * peer.getMinRoundTripMillis() + MIN_PING_QUEUE_MILLIS);
     }
 }

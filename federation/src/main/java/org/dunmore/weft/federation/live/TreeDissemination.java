@@ -56,7 +56,8 @@ public final class TreeDissemination implements Dissemination {
     public static Function<RoomReplica, Dissemination> createFactory(
             NodeContext context, PeerManager peers, Supplier<BatchRoutes> batchRoutes) {
         DialRenewer renewer = new DialRenewer(context.scheduler(), peers.getPlanner());
-        SaturatedLinks saturatedLinks = new SaturatedLinks(peers.getDirectory().getPeer(context.getServerName()));
+        SaturatedLinks saturatedLinks =
+                new SaturatedLinks(peers, peers.getDirectory().getPeer(context.getServerName()));
         return replica -> new TreeDissemination(context, peers, renewer, saturatedLinks, batchRoutes, replica);
     }
 

@@ -221,6 +221,29 @@ class TreeTest {
     }
 
     @Test
+    void busyRoomLeavesATrunkThatItsLiveTrafficFills() {
+        TreeFixture fixture = new TreeFixture("a".repeat(24) + "b".repeat(24) + "c".repeat(24))
+                .addLink("ab", FAST_BITS_PER_SECOND, 40)
+                .addLink("ac", 1_000_000, 100)
+                .addLink("bc", FAST_BITS_PER_SECOND, 600)
+                .startServers();
+        fixture.simulation.runFor(60_000);
+        RoomId roomId = fixture.createRankedRoom(10, 34, 58);
+        assertThat(fixture.getParents(roomId)).containsEntry(58, 10);
+        assertThat(new TrunkFixture.Pair(fixture.simulation.getServer(10), fixture.simulation.getServer(58), roomId)
+                        .usesTrunk())
+                .isTrue();
+
+        for (int count = 0; count < 1500; count++) {
+            var _ = fixture.simulation.getUser(10).sendMessages(roomId, 1, 2500);
+            fixture.simulation.runFor(10);
+        }
+
+        fixture.simulation.runFor(30_000);
+        assertThat(fixture.getParents(roomId)).containsEntry(58, 34);
+    }
+
+    @Test
     void lazyLinkWaitsForTheGapOfAnotherRoomForFortySeconds() {
         TreeFixture fixture =
                 new TreeFixture("aaaaaabbbbbb").addLink("ab", 1_000_000, 600).startServers();
