@@ -32,6 +32,12 @@ public final class RangeScheduler {
     /** A burst overstates a rate, so a source owes at most this multiple of what it has delivered, and a probe. */
     private static final int MAX_GROWTH_FACTOR = 4;
 
+    /** A site imports and relays this many events in about a second. */
+    private static final int MIN_BLOCKED_COUNT = 32_768;
+
+    /** Only a source that is this many times as fast repeats a range that has begun. */
+    private static final int MIN_REPEAT_RATE_FACTOR = 4;
+
     /**
      * One source of the gap. Counts are in events.
      *
@@ -111,6 +117,18 @@ public final class RangeScheduler {
                 > 3 * MIN_WORK_CYCLES * getCycleMillis(sources) + 2 * alternative.estimateMillis(source.owedCount);
     }
 
+    /**
+     * Returns whether {@code source}, which owes the first range, is much slower than another and would finish after all others.
+     * The {@code blockedCount} events of the later ranges could then be imported and relayed only after the links have fallen idle.
+     */
+    public static boolean blocksImport(Source source, List<Source> sources, long blockedCount) {
+        List<Source> others =
+                sources.stream().filter(other -> !other.equals(source)).toList();
+        return blockedCount >= MIN_BLOCKED_COUNT
+                && others.stream().anyMatch(other -> other.rate > MIN_REPEAT_RATE_FACTOR * source.rate)
+                && others.stream().allMatch(other -> other.estimateFinishMillis(0) < source.estimateWorkMillis());
+    }
+
     /** Returns into how many ranges an assignment of {@code eventCount} is divided. Each lasts for a response time or more. */
     public static int countRanges(Source source, int eventCount, int minCount) {
         return Math.clamp(
@@ -130,6 +148,10 @@ public final class RangeScheduler {
         long relievedCount = 0;
         for (int index = 0; index < eventCounts.size(); index++) {
             relievedCount += eventCounts.get(index);
+            if (relievedCount >= last.owedCount && helper.rate < MIN_REPEAT_RATE_FACTOR * last.rate) {
+                // A range that has begun crosses twice, which delays the other rooms on both links.
+                break;
+            }
             double finishMillis = Math.max(
                     last.estimateMillis(Math.max(0, last.owedCount - relievedCount)),
                     helper.responseMillis + helper.estimateMillis(relievedCount));

@@ -34,6 +34,9 @@ final class RangePlan {
     /** After this many reassignments, the rest of a range exists only at its first source, if at all. */
     private static final int MAX_REASSIGNMENTS = 2;
 
+    /** A range exceeds its request by a pack that was begun, and by the events that share its last signatures. */
+    private static final int MAX_EXCESS_COUNT = 3 * PackSizes.MAX_TARGET_COUNT;
+
     /** What the plan has asked of one source. Offsets are values of {@link #assignedCount}. */
     private static final class Share {
         /** The offset at its last response. */
@@ -85,8 +88,8 @@ final class RangePlan {
         if (formerFirst != null && formerFirst.equals(getFirstRange())) {
             checkFirstRange(formerFirst, lastStallMillis, now);
         }
+        removeRedundantSources();
         reassignLostRanges();
-        removeRelievedSources();
         if (sources.isEmpty() || isGapStored()) {
             endPlan();
         } else if (ranges.size() < RangeScheduler.MAX_OPEN_RANGES) {
@@ -159,13 +162,19 @@ final class RangePlan {
         Share share = requireNonNull(sources.get(stream));
         for (Response response : stream.ranges.takeResponses()) {
             RangeEnd message = response.message();
+            long addedCount = openRanges.computeAssignedEvents().countMissing(message.end());
             if (response.action() == RangeAction.NEXT) {
-                assignedCount += openRanges.computeAssignedEvents().countMissing(message.end());
+                long maxCount = describeSource(stream).deliveredCount() + share.requestedCount + MAX_EXCESS_COUNT;
+                if (addedCount > maxCount && sources.size() > 1) {
+                    // The other sources would skip these events, and one of them would have to take them all.
+                    removeSource(stream);
+                    return;
+                }
+                assignedCount += addedCount;
                 ranges.add(new Range(message.end(), assignedCount, stream, now, response.finalDeliveredCount()));
                 share.responseOffset = assignedCount;
             } else {
                 // The source adds the events that share signatures with the range, and their ancestors.
-                long addedCount = openRanges.computeAssignedEvents().countMissing(message.end());
                 if (addedCount >= getMinRangeCount()) {
                     assignedCount += addedCount;
                     ranges.add(new Range(message.end(), assignedCount, stream, now, response.finalDeliveredCount()));
@@ -215,7 +224,9 @@ final class RangePlan {
                 ? isSource && range.reassignmentCount == 0
                 : hasTimedOut(stream, activeMillis, now)
                         || (now - range.assignedMillis > periodMillis / 2
-                                && RangeScheduler.isLate(source, describeSource(alternative), listSources()));
+                                && (RangeScheduler.isLate(source, describeSource(alternative), listSources())
+                                        || RangeScheduler.blocksImport(
+                                                source, listSources(), assignedCount - range.endOffset)));
         if (failed) {
             removeSource(stream);
         }
@@ -316,13 +327,21 @@ final class RangePlan {
                 && source.estimateWorkMillis() < source.responseMillis();
     }
 
-    /** Stops each source whose own ranges are stored, and which goes on with those that another has taken over. */
-    private void removeRelievedSources() {
+    /** Stops each source if a third of the events that it owes are stored or in the ranges of others, as after a relief or a late response. */
+    private void removeRedundantSources() {
         for (InboundStream stream : List.copyOf(sources.keySet())) {
-            if (requireNonNull(sources.get(stream)).relievedCount > 0
-                    && sources.size() > 1
-                    && !stream.ranges.awaitsResponse()
-                    && ranges.stream().noneMatch(range -> range.stream.equals(stream))) {
+            Source source = describeSource(stream);
+            boolean isRelieved = requireNonNull(sources.get(stream)).relievedCount > 0;
+            if (stream.ranges.awaitsResponse() || (!isRelieved && source.owedCount() < getMinRangeCount())) {
+                continue;
+            }
+            long neededCount = ranges.stream()
+                    .filter(range -> range.stream.equals(stream))
+                    .mapToLong(openRanges::countEvents)
+                    .sum();
+            long redundantCount = source.owedCount() - neededCount;
+            if (neededCount == 0
+                    || (sources.size() > 1 && redundantCount >= Math.max(getMinRangeCount(), source.owedCount() / 3))) {
                 removeSource(stream);
             }
         }

@@ -49,6 +49,9 @@ public final class Subscription implements InboundStream.Listener {
     /** Fewer duplicates cost less than a new subscription. */
     private static final int MAX_WASTED_BYTES = 8000;
 
+    /** A paused stream is closed if its pack needs longer. These periods exclude the queue, which can multiply them by ten. */
+    private static final int MAX_PAUSED_PACK_PERIODS = 3;
+
     /** A first or reassigned range can overlap another by what was in flight. */
     private static final int MAX_RANGE_OVERLAP_BYTES = 512 << 10;
 
@@ -243,7 +246,7 @@ public final class Subscription implements InboundStream.Listener {
         source.recordChunk(now);
         peer.recordPackChunk(chunk.bytes().length);
         if (stream.ranges.getMode() == InboundRanges.Mode.PAUSED
-                && now - stream.ranges.getRequestMillis() > peer.getPeriodMillis()) {
+                && (now - stream.ranges.getRequestMillis() > peer.getPeriodMillis() || hasSlowPack(stream))) {
             // Only the end of the stream stops a pack that has begun.
             restartStream();
             return false;
@@ -251,12 +254,12 @@ public final class Subscription implements InboundStream.Listener {
         return true;
     }
 
-    /** A tree edge stays open for live events, unless its peer cannot pause. A fetch ends. */
+    /** A tree edge stays open for live events, unless its peer cannot pause or has begun a slow pack. A fetch ends. */
     @Override
     public void pauseBacklog() {
         overtaken = true;
         InboundStream stream = inbound;
-        if (stream == null || !link.isTreeEdge() || !stream.supportsRanges()) {
+        if (stream == null || !link.isTreeEdge() || !stream.supportsRanges() || hasSlowPack(stream)) {
             restartStream();
         } else if (stream.ranges.getMode() != InboundRanges.Mode.PAUSED) {
             stream.requestRange(RangeAction.PAUSE, 0, ChainVector.listChainLengths(local.room()), List.of());
@@ -265,6 +268,17 @@ public final class Subscription implements InboundStream.Listener {
             }
             timer.wakeNow();
         }
+    }
+
+    private boolean hasSlowPack(InboundStream stream) {
+        return peer.isShared()
+                && stream.countMissingPackBytes()
+                        > Math.max(
+                                MAX_WASTED_BYTES,
+                                stream.getBytesPerSecond()
+                                        * MAX_PAUSED_PACK_PERIODS
+                                        * peer.getHandshakePeriodMillis()
+                                        / 1000);
     }
 
     @Override

@@ -60,6 +60,7 @@ class RangeSchedulerTest {
             slow beside an idle source, 200 9000 4000 0 0,  1000 9000 0 0 0, 4
             nothing has arrived,        0 0 4000 0 0,       1000 9000 0 0 0, 4
             a small gain,               1000 9000 1900 0 0, 1000 9000 0 0 0, 0
+            a range that has begun,     200 9000 900 0 0,   700 9000 0 0 0,  0
             beside a slow source,       1000 9000 4000 0 0, 200 9000 0 0 0,  0
             beside an unmeasured one,   200 9000 4000 0 0,  0 0 0 0 0,       0
             """)
@@ -68,6 +69,22 @@ class RangeSchedulerTest {
                         parseSource(last), parseSource(helper), List.of(1000L, 1000L, 1000L, 1000L)))
                 .as(name)
                 .isEqualTo(expectedRangeCount);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(textBlock = """
+            slow and last,        400 9000 8000 0 0,   5000 9000 40000 0 0,  60000, true
+            few events wait,      400 9000 8000 0 0,   5000 9000 4000 0 0,   6000,  false
+            another ends later,   400 9000 2000 0 0,   5000 9000 40000 0 0,  60000, false
+            a similar rate,       3000 9000 40000 0 0, 5000 9000 40000 0 0,  60000, false
+            """)
+    void detectsASourceThatBlocksTheImport(
+            String name, String first, String second, long blockedCount, boolean expectedBlocking) {
+        List<Source> sources = List.of(parseSource(first), parseSource(second));
+
+        assertThat(RangeScheduler.blocksImport(sources.getFirst(), sources, blockedCount))
+                .as(name)
+                .isEqualTo(expectedBlocking);
     }
 
     private static Source parseSource(String text) {
