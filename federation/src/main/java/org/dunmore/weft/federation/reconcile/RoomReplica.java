@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.ForkFloods;
 import org.dunmore.weft.federation.catchup.FetchScheduler;
-import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.catchup.SourceStatus;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
@@ -219,10 +218,6 @@ public final class RoomReplica {
     public boolean hasReceivedBacklogSince(long sinceMillis) {
         return inboundStreams.listStreams().stream()
                 .anyMatch(stream -> stream.isDeliveringBacklog() && stream.getIdleSinceMillis() >= sinceMillis);
-    }
-
-    public boolean isLargeGapPending() {
-        return getPendingBytes() >= GapSize.LARGE_BYTES;
     }
 
     public long getPendingBytes() {

@@ -189,23 +189,25 @@ class DialRateLimiterTest implements TimeSource, ConnectionPlanner.Listener {
     }
 
     @Test
-    void furtherLazyLinksWaitForAFastGapAndTheFirstDoesNot() {
-        uplink.recordRecovery(now);
-        uplink.recordPackBytes(2_000_000, now);
-        lastBulkMillis = now;
-        Runnable requests = () -> {
-            planner.requestConnection(peers.get(1), DialPriority.LAZY);
-            planner.requestConnection(peers.get(2), DialPriority.FIRST_LAZY);
-        };
-
+    void lazyLinksWaitForAFastGapForFortySecondsAndABridgeDoesNot() {
         Runnable requestsBesideAGap = () -> {
             lastBulkMillis = now;
-            requests.run();
+            planner.requestConnection(peers.get(1), DialPriority.LAZY);
+            planner.requestConnection(peers.get(2), DialPriority.FIRST_LAZY);
+            planner.requestConnection(peers.get(3), DialPriority.FIRST_LAZY);
+            planner.prioritizePeer(peers.get(3));
         };
-        assertThat(collectDials(14_000, requestsBesideAGap))
-                .hasSameElementsAs(peers.get(2).getAddresses());
-        assertThat(collectDials(5000, requestsBesideAGap))
-                .containsAll(peers.get(1).getAddresses());
+
+        // A link that flaps does not renew the wait.
+        for (int durationMillis : new int[] {25_000, 14_000}) {
+            uplink.recordRecovery(now);
+            uplink.recordPackBytes(2_000_000, now);
+            assertThat(collectDials(durationMillis, requestsBesideAGap))
+                    .hasSameElementsAs(peers.get(3).getAddresses());
+        }
+        assertThat(collectDials(6000, requestsBesideAGap))
+                .containsAll(peers.get(1).getAddresses())
+                .containsAll(peers.get(2).getAddresses());
     }
 
     @ParameterizedTest
