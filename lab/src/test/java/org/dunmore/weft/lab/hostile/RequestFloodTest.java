@@ -12,6 +12,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Invite;
+import org.dunmore.weft.federation.wire.Message.InviteReport;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
@@ -67,7 +68,8 @@ class RequestFloodTest {
                         new EventBody(context.userId, "m.room.name", "", new byte[Invite.MAX_CONTENT_BYTES])));
                 state.add(AttackContext.createBody(
                         context.userId, EventTypes.MEMBER, "@u0:" + peer.serverName, "{\"membership\":\"invite\"}"));
-                peer.sendMessage(new Invite(new RoomId(context.drawEventId()), context.drawEventId(), state));
+                Invite invite = new Invite(new RoomId(context.drawEventId()), context.drawEventId(), state);
+                peer.sendMessage(new InviteReport(invite, 1, invite.eventId(), 0));
             }
         };
         AttackFixture fixture = new AttackFixture(1, 2, List.of(new Attacker(1, attackFactory, 1)));

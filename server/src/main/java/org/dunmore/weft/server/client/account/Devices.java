@@ -71,7 +71,7 @@ public final class Devices {
     public Devices(ServerContext context) {
         gateway = context.gateway();
         serverLog = gateway.getServerLog();
-        devices = new ReplicatedTable(context, Table.DEVICES);
+        devices = new ReplicatedTable(context, Table.DEVICES, /* isRoomIndependent= */ true);
         tokens = new ReplicatedTable(context, Table.ACCESS_TOKENS);
         accounts = new ReplicatedTable(context, Table.ACCOUNTS);
         newLogins = new NewLogins(context);

@@ -1,9 +1,7 @@
 package org.dunmore.weft.server.client.common;
 
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.serverlog.AccountRows;
@@ -23,15 +21,12 @@ import tools.jackson.databind.node.ObjectNode;
  * A key of a user's own data starts with the user ID, and names the row of that user's selected account ({@link AccountRows}).
  */
 public final class ReplicatedTable {
-    /** The tables whose rows mean the same without the rooms, so that their reads do not wait for the rooms' chunks. */
-    private static final Set<Table> ROOM_INDEPENDENT_TABLES =
-            EnumSet.of(Table.ACCOUNT_DATA, Table.DEVICES, Table.PUSHERS);
-
     private final Table table;
 
     private final JsonTable rows;
     private final ReplicatedStore store;
     private final ServerLogGate serverLog;
+    private final boolean isRoomIndependent;
 
     /** Merges the two values of a {@link Conflict}. */
     @FunctionalInterface
@@ -40,7 +35,14 @@ public final class ReplicatedTable {
     }
 
     public ReplicatedTable(ServerContext context, Table table) {
+        this(context, table, /* isRoomIndependent= */ false);
+    }
+
+    /** With {@code isRoomIndependent}, the rows mean the same without the rooms, so a client's read does not wait for those. */
+    public ReplicatedTable(ServerContext context, Table table, boolean isRoomIndependent) {
         this.table = table;
+        this.isRoomIndependent = isRoomIndependent;
+
         store = context.gateway().getReplicatedStore();
         serverLog = context.gateway().getServerLog();
         rows = new JsonTable(store, table);
@@ -90,7 +92,7 @@ public final class ReplicatedTable {
     }
 
     private boolean isCompleteWithoutRooms() {
-        return ROOM_INDEPENDENT_TABLES.contains(table) && !serverLog.mayLackAccountRows();
+        return isRoomIndependent && !serverLog.mayLackAccountRows();
     }
 
     public @Nullable ObjectNode findLocal(String... key) {

@@ -32,7 +32,7 @@ final class Pushers {
         gatewayUrls = context.config().client().pushGateways().stream()
                 .map(url -> url + NOTIFY_PATH)
                 .toList();
-        rows = new ReplicatedTable(context, Table.PUSHERS);
+        rows = new ReplicatedTable(context, Table.PUSHERS, /* isRoomIndependent= */ true);
         pushersByUser.putAll(
                 rows.listLocal().stream().map(Pusher::parseRow).collect(Collectors.groupingBy(Pusher::userId)));
         rows.setResolver((preferred, _, _) -> preferred);

@@ -84,7 +84,7 @@ public final class AccountData {
     /** {@code stream} stamps each change, and {@code changeListener} then receives the user ID and the room, if any. */
     public AccountData(ServerContext context, Counter stream, BiConsumer<String, @Nullable RoomId> changeListener) {
         store = context.gateway().getReplicatedStore();
-        entries = new ReplicatedTable(context, Table.ACCOUNT_DATA);
+        entries = new ReplicatedTable(context, Table.ACCOUNT_DATA, /* isRoomIndependent= */ true);
         positions = new JsonTable(store, Table.ACCOUNT_DATA_POSITIONS);
         edits = new EditedFields(context, Table.ACCOUNT_DATA);
         newLogins = new NewLogins(context);
