@@ -222,15 +222,15 @@ class TreeTest {
 
     @Test
     void busyRoomLeavesATrunkThatItsLiveTrafficFills() {
-        TreeFixture fixture = new TreeFixture("a".repeat(24) + "b".repeat(24) + "c".repeat(24))
+        TreeFixture fixture = new TreeFixture("a".repeat(32) + "b".repeat(32) + "c".repeat(32))
                 .addLink("ab", FAST_BITS_PER_SECOND, 40)
                 .addLink("ac", 1_000_000, 100)
                 .addLink("bc", FAST_BITS_PER_SECOND, 600)
                 .startServers();
         fixture.simulation.runFor(60_000);
-        RoomId roomId = fixture.createRankedRoom(10, 34, 58);
-        assertThat(fixture.getParents(roomId)).containsEntry(58, 10);
-        assertThat(new TrunkFixture.Pair(fixture.simulation.getServer(10), fixture.simulation.getServer(58), roomId)
+        RoomId roomId = fixture.createRankedRoom(10, 42, 74);
+        assertThat(fixture.getParents(roomId)).containsEntry(74, 10);
+        assertThat(new TrunkFixture.Pair(fixture.simulation.getServer(10), fixture.simulation.getServer(74), roomId)
                         .usesTrunk())
                 .isTrue();
 
@@ -240,7 +240,7 @@ class TreeTest {
         }
 
         fixture.simulation.runFor(30_000);
-        assertThat(fixture.getParents(roomId)).containsEntry(58, 34);
+        assertThat(fixture.getParents(roomId)).containsEntry(74, 42);
     }
 
     @Test
