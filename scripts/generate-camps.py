@@ -6,6 +6,7 @@ import json
 import random
 
 SEED_SERVER_COUNT = 3
+LOAD_SECONDS = 10
 UPLINK_MBIT_S = (0.064, 0.096, 0.128, 0.192, 0.256)
 
 
@@ -34,10 +35,6 @@ def create_scenario(options: argparse.Namespace) -> dict[str, object]:
                 "loss_percent": generator.choice((0, 0.5, 1)),
             }
         )
-    fills = [
-        {"do": "fill", "room": name, "servers": f"0-{options.servers - 1}", "events": round(share * options.messages)}
-        for name, share in (("direct", 0.8), ("team", 0.2))
-    ]
     return {
         "name": f"camps-{options.servers}",
         "seed": options.seed,
@@ -58,13 +55,16 @@ def create_scenario(options: argparse.Namespace) -> dict[str, object]:
         },
         "steps": [
             {"do": "cut", "groups": [format_indexes(hub), *map(str, camps)]},
-            *fills,
+            # The simulator sends the messages of a fill one after another.
+            {"do": "load", "rate": options.messages / LOAD_SECONDS},
+            {"do": "wait", "seconds": LOAD_SECONDS},
+            {"do": "load", "rate": 0},
             {
                 "do": "await_delivery",
                 "groups": [format_indexes(camps[first::group_count]) for first in range(group_count)],
                 "contact_s": options.contact_seconds,
-                "pause_s": 30,
-                "max_contacts": 4 * group_count,
+                "pause_s": 10,
+                "max_contacts": 3 * group_count,
             },
         ],
     }
@@ -76,8 +76,8 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=1000, help="all servers")
     parser.add_argument("--hub-servers", type=int, default=48, help="the servers that are always online")
     parser.add_argument("--rooms", type=int, default=20_000, help="95%% of them are direct chats")
-    parser.add_argument("--messages", type=int, default=100_000, help="written while all camps are offline")
-    parser.add_argument("--groups", type=int, default=4, help="the groups of camps that take turns")
+    parser.add_argument("--messages", type=int, default=50_000, help="written while all camps are offline")
+    parser.add_argument("--groups", type=int, default=2, help="the groups of camps that take turns")
     parser.add_argument("--contact-seconds", type=float, default=30, help="the length of a turn")
     print(json.dumps(create_scenario(parser.parse_args())))
 
