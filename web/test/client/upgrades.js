@@ -71,12 +71,7 @@ test("an edit that is concurrent with an upgrade is unread in the old room, also
   pages.cluster.runCommand("cut", "0", "1");
   await owner.callApi("POST", `/rooms/${roomId}/upgrade`, { new_version: "org.dunmore.weft.3" });
   await page.locator(".predecessor").waitFor();
-  await member.callApi("PUT", `/rooms/${roomId}/send/m.room.message/edit`, {
-    msgtype: "m.text",
-    body: "* Three are open",
-    "m.new_content": { msgtype: "m.text", body: "Three are open" },
-    "m.relates_to": { rel_type: "m.replace", event_id: report },
-  });
+  await member.sendEdit(roomId, report, "Three are open");
 
   pages.cluster.runCommand("heal");
   await page.locator(".predecessor").getByText("1 unread message").waitFor();
