@@ -36,10 +36,15 @@ final class CompactionDeferral {
         return endNanos - nowNanos > DEFERRAL_NANOS / 2;
     }
 
+    /** Any thread may call it. */
+    boolean isDeferred(long nowNanos) {
+        return nowNanos - endNanos < 0;
+    }
+
     /** Returns whether {@link #getTrigger} has changed. */
     boolean updateTrigger(long nowNanos) {
         int formerTrigger = trigger;
-        trigger = nowNanos - endNanos < 0 ? DEFERRED_TRIGGER : NORMAL_TRIGGER;
+        trigger = isDeferred(nowNanos) ? DEFERRED_TRIGGER : NORMAL_TRIGGER;
         return trigger != formerTrigger;
     }
 }

@@ -363,6 +363,21 @@ public final class Database implements AutoCloseable {
         compactionDeferral.extendDeferral(System.nanoTime());
     }
 
+    /** A change syncs a file of options, so the scrub's thread ends a deferral, and no commit waits for that. */
+    void updateCompactionTrigger() {
+        synchronized (compactionDeferral) {
+            try {
+                if (compactionDeferral.updateTrigger(System.nanoTime())) {
+                    rocks.setOptions(MutableColumnFamilyOptions.builder()
+                            .setLevel0FileNumCompactionTrigger(compactionDeferral.getTrigger())
+                            .build());
+                }
+            } catch (RocksDBException e) {
+                throw new StorageException("cannot write to " + directory, e);
+            }
+        }
+    }
+
     /** Blocks for up to a second. A catch-up needs all of the disk's bandwidth, so it is skipped then. */
     void writeBackMirror() {
         if (!compactionDeferral.isGapRecent(System.nanoTime())) {
@@ -680,10 +695,8 @@ public final class Database implements AutoCloseable {
                     batch.put(write.key(), value);
                 }
             }
-            if (compactionDeferral.updateTrigger(System.nanoTime())) {
-                rocks.setOptions(MutableColumnFamilyOptions.builder()
-                        .setLevel0FileNumCompactionTrigger(compactionDeferral.getTrigger())
-                        .build());
+            if (compactionDeferral.isDeferred(System.nanoTime())) {
+                updateCompactionTrigger();
             }
             if (ring != null) {
                 ring.prepareWrite();

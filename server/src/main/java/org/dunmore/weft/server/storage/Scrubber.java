@@ -133,6 +133,7 @@ final class Scrubber implements AutoCloseable {
         while (awaitDelay(delay)) {
             try {
                 maintainMirror(database::getFreeBytes);
+                database.updateCompactionTrigger();
                 database.writeBackMirror();
                 database.storeReports();
                 // Damage in one file makes damage in others likely.
