@@ -36,6 +36,31 @@ The heal takes 12 s instead of 10, and the purge 8 to 11 s instead of 75.
 `bytes_per_sync` leaves the last MiB of each file to its final sync, which takes 0.5 s there, and a flush has two files. Direct I/O would have cost every server its page cache. The listener for file writes runs on RocksDB's own thread, so it can wait for each slice.
 It always reports the offset 0, so the first version passed the same slice again and gained nothing. It does not yield to commits, because a commit may be waiting for that flush.
 
+## What remains
+
+The final code, with both servers and the emulated device on two cores in three runs, and on one core in a fourth:
+
+| Slowest confirmation, s | Two cores | One core |
+|---|---|---|
+| Heal | 0.6; 0.6; 0.7 | 0.6 |
+| Purge | 0.7; 0.8; 0.7 | 0.9 |
+| Upload | 0.8; 0.7; 0.9 | **1.8** |
+
+An upload is worse than the 0.3 s above, and three earlier runs on one core took 1.7 to 2.1 s too. It now follows a short purge, so it overlaps the mirror's backlog and the end of the compaction deferral.
+Making the upload's copy wait for the backlog, and ending the deferral outside a commit, did not remove the peak. `strace` shows one sync of a new log that takes 1.3 s at the start of a flush. What queues about 3 MB then is not known.
+
+## Scenarios
+
+One run each, on two cores, with 200,000 events of which half are reactions, thread replies, mentions and edits:
+
+| File in `scenarios/capacity` | Heal, s | Clients show the newest message, s after their server | Other rooms in the heal |
+|---|---|---|---|
+| `partial-views.json`: 1,000 clients with keywords, 933 of them measured | 4.9 | 0.15 | Confirm p99 112 ms; delivery p99 4.3 s |
+| `sd-card.json`, before imports waited for flushes | 26.9 | 0.21 | Confirm p99 790 ms, at most 1,038; delivery p99 2.0 s |
+
+Those deliveries are to the observer, which also reads the whole gap. In another test, a reader outside the healed room had a p99 of 456 ms, and the slowest of 1,000 clients, half with sliding sync, followed its server by 3.7 s.
+The runner finds the newest message with `/messages`, which may help the server by building its history order.
+
 ## Bytes written for a live event
 
 With one client and 100 remote events a second, a server writes 4.8 kB an event in 12 syncs a second. At 30 a second nothing is batched, and it writes 17 kB. The cost is that of a sync, measured on the same file system with a plain file:
@@ -51,9 +76,9 @@ With one client and 100 remote events a second, a server writes 4.8 kB an event 
 So the log stays as it is, and `SyncRing` holds a copy of its unsynced end, with offsets, in 256 KiB that are overwritten in place. An opening first appends what a power loss has taken, and no other code knows of the ring.
 The log itself is synced when the ring is full, for a commit above 16 KiB, and when RocksDB starts a new one. A purge overwrites the ring.
 
-| One run each | Before | With the ring |
+| Single runs | Before | With the ring |
 |---|---|---|
-| Bytes an event at 100 a second | 4,800 | 1,512 |
+| Bytes an event at 100 a second | 4,800 | 1,512; 1,061 |
 | At 30 a second | 17,000 | 4,721 |
 | An idle confirmation at 22 ms a flush | 56 ms | 32 ms |
 
