@@ -152,7 +152,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [push](push.md): Push without work in the import.
 - [application-services](application-services.md): Bridges read the room's log, and a restore repeats no SMS.
 - [home-invites](home-invites.md): Keys, invites and joins between such camps, and what their users see.
-- [homes](homes.md): Store and forward between camps that are never online together, and the design for rooms.
+- [homes](homes.md): Store and forward between camps that are never online together.
+- [room-batches](room-batches.md): Small rooms through homes, in place of a dial for each peer.
 - [encryption-across-splits](encryption-across-splits.md): Replicated keys, so that encryption works in a split.
 - [keys-after-data-loss](keys-after-data-loss.md): Room keys and devices after a wipe or a rollback.
 - [reports](reports.md): Status reports and user lists from all servers.

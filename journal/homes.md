@@ -49,17 +49,4 @@ On three real servers on loopback, a message was sent while its destination was 
 - The origin still dials the destination, and still fans out to the servers of shared rooms. Those are the paths when homes collude, or when only a member bridges a split. So a contact still costs a dial for each peer.
 - A receipt returns only at the origin's next contact. The origin's server log holds the payload until then.
 
-## Next: rooms through homes
-
-Room batches should be a new payload type in the same queues, so that homes, quotas, receipts and old homes work unchanged. `Payloads` skips unknown types but acknowledges them, so the origin must know from a stored `Hello` or report that the destination has the feature.
-
-| Point | Design |
-|---|---|
-| Content | For each changed room of the pair: heads, the packs of `OfflinePackExport` beyond the last heads that the destination has *reported*, and read receipts. Imports pay the usual room budgets. A receiver that lacks parents answers with its heads |
-| No second copy of an event | Store a reference in the queue (room, range of positions), not the pack, and keep it out of the server log. Build and seal the pack in `readBatch`. A ban or an erasure then applies to every batch that has not left. Sealing is deterministic in the payload, so a rebuilt pack gets a new key |
-| Erased text at a home | An erasure in a range without a receipt starts a new series, with a signed statement that voids the old one. Homes delete that series as they do for a replaced key. The proof travels in the new series, so a destination that got the old one erases it |
-| Order | A queue is strictly ordered, so give each pair two: keys and small rooms, and large gaps. `QueueId` needs a lane for that, behind a feature name. `BatchChannel` then takes urgent queues first, and then the shortest, instead of in turn |
-| One upload for a small room | Encrypt the pack once with the AEAD of HPKE under a key from HPKE's exporter, and upload it as a *body* that is named by its SHA-256. Each absent member's queue gets a batch of about 300 bytes with that key and hash. A home stores a body once, with a count of references, and charges it to the origin. Members are fixed at sealing, by the read rights of a pack. The hash in the signed batch keeps one member from forging a body for another |
-| Dials | For a room whose other servers are camps with the feature, a batch that a home holds replaces the parent dial, until 30 s pass without a receipt while the home reports the destination as connected. That report may only start a dial. This is what removes the 2.4 to 3 kB for each peer |
-| "Left at the hub" | `QueueLink.isComplete` for a home, and the position of the event's batch. "Delivered" is the receipt |
-| Invites and joins | The bundle's message records (`Invite`, `InviteUpdate`, `InviteDecline`, `Pull`, `Heads`, packs) as payloads, through the bundle importer's handlers, but with the budgets of a link. An invitee keeps the packs sealed until the user accepts, as for a bundle. Device records already reach unmetered camps by gossip through the hub; for metered ones, `RecordRequests` must ask a home |
+[Room batches](room-batches.md) build on these queues.
