@@ -74,9 +74,20 @@ Into the returning site, MB. The second run also has [abbreviated packs](../docs
   Its small rooms took 13 to 18 s without trunks, and 18 to 29 with. A gateway that lacks CPU time delays all its circuits.
   No run showed a gain for several sites of that size, so trunks need 1,024 pairs of servers. That limit is a guess between 576 and the 1,600 of `remote-federation`.
 
+## Generated networks
+
+About one generated mesh in ten has two such sites. Eight of them were simulated with and without trunks, once each; three more did not finish in the time allowed, in either form. None broke P4.
+
+| Seed | 1015 | 1023 | 1047 | 1080 | 1091 | 1202 | 1217 | 1223 |
+|---|---|---|---|---|---|---|---|---|
+| Without, s | 8.9 | 45.1 | 7.9 | 25.2 | 5.1 | 4.3 | 6.9 | 5.7 |
+| With, s | 6.5 | 14.6 | 9.5 | 28.9 | 3.4 | 4.0 | 6.3 | 5.9 |
+
+The two with the largest gaps were 15 and 20% slower with trunks.
+
 ## Faults
 
-`TrunkTest` simulates two sites of 24 on 2 Mbit/s and 600 ms. A heal of 96 small rooms took 3.8 s and 8 handshakes across the link. With a gap of 1.5 MB, which takes 10 s, one hostile gateway raised that to 19 s by dropping everything,
+`TrunkTest` simulates two sites on 2 Mbit/s and 600 ms. With 24 servers each, a heal of 96 small rooms took 3.8 s and 8 handshakes across the link. With a gap of 1.5 MB, which takes 10 s, one hostile gateway raised that to 19 s by dropping everything,
 25 s by delaying, 32 s by stalling or closing, and up to 69 s by throttling to just above the rate that ends a circuit early. The last breaks P4 for a room with a single source. A gateway that stops cost its pairs 3 to 16 s.
 A server of 0.5.0 was simulated by one without the feature.
 
