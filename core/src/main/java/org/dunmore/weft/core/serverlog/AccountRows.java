@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps apart the data of two persons who have held one user ID, as after a data loss. Each key of {@link #TABLES} starts with an
@@ -112,6 +113,22 @@ public final class AccountRows {
         LogRecord source = store.readRecord(key);
         String owner = getSelectedOwner(getUserId(readOwner(key)));
         var _ = store.mergeRecord(new LogRecord(replaceOwner(key, owner), source.version(), source.value()));
+    }
+
+    /** Gives the row {@code key} of the default account its former holder's value. A null {@code value} yields to one that returns later. */
+    public void revertRow(byte[] key, byte @Nullable [] value) {
+        var _ = replaceUnselectedRow(key, RowVersion.SALVAGED, value);
+    }
+
+    /** Returns whether {@code key} belongs to the default account of a user who has another one. Only {@link #revertRow} writes such a row. */
+    boolean isReplacedDefaultRow(Table table, byte[] key) {
+        return TABLES.contains(table) && !getSelectedOwner(readOwner(key)).equals(readOwner(key));
+    }
+
+    /** The write has its own writer ID, so that {@link #inheritRow} does not take it for a successor of this run's writes to the selected row. */
+    boolean replaceUnselectedRow(byte[] key, RowVersion mergedVersion, byte @Nullable [] value) {
+        RowVersion version = store.readRecord(key).version().createSuccessor(mergedVersion, store.createUniqueNumber());
+        return store.replaceRecord(new LogRecord(key, version, value));
     }
 
     /** Returns the key that the row {@code key} has in the selected account of its user. */

@@ -272,8 +272,10 @@ public final class ReplicatedStore implements KeyValueStore {
         if (version.equals(returned.version()) && Arrays.equals(local.value(), returned.value())) {
             return false;
         }
+        if (local.value() == null && accountRows.isReplacedDefaultRow(table, key)) {
+            return accountRows.replaceUnselectedRow(key, returned.version(), returned.value());
+        }
         boolean authored = hasEarlierImport || (entry != null && entry.authored() && !isWrittenAfterLoss);
-
         byte[] value;
         if (Arrays.equals(local.value(), returned.value())
                 || (hasEarlierImport && returned.version().isImported())) {

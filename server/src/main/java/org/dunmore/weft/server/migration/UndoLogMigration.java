@@ -7,7 +7,6 @@ import org.dunmore.weft.core.serverlog.AccountRows;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.serverlog.RowVersion;
 import org.dunmore.weft.core.store.Table;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the undo log of data format 8. There, an account that was added after a data loss wrote to the rows of its former holder, and
@@ -26,8 +25,12 @@ public final class UndoLogMigration {
                 if (entry.readLong() == scopeId) {
                     var _ = RowVersion.read(entry);
                     byte[] key = Arrays.copyOfRange(entryKey, 1, entryKey.length);
-                    writeRow(store, store.getAccountRows().getSelectedKey(key), store.get(key));
-                    writeRow(store, key, entry.readBoolean() ? entry.readBytes(entry.getRemaining()) : null);
+                    byte[] value = store.get(key);
+                    if (value != null) {
+                        store.put(store.getAccountRows().getSelectedKey(key), value);
+                    }
+                    store.getAccountRows()
+                            .revertRow(key, entry.readBoolean() ? entry.readBytes(entry.getRemaining()) : null);
                 }
             }
         }
@@ -35,13 +38,5 @@ public final class UndoLogMigration {
 
     public static void deleteEntries(ReplicatedStore store) {
         store.listKeys(Table.UNDO_LOG.createKey()).forEach(store::delete);
-    }
-
-    private static void writeRow(ReplicatedStore store, byte[] key, byte @Nullable [] value) {
-        if (value == null) {
-            store.delete(key);
-        } else {
-            store.put(key, value);
-        }
     }
 }

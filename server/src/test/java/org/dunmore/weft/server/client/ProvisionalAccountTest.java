@@ -521,6 +521,59 @@ class ProvisionalAccountTest {
         resetPassword().get("/profile/" + USER_ID + "/displayname").assertBody("{'displayname':'former'}");
     }
 
+    /** Both holders have used format 8, whose undo log this release converts before the former holder's rows return. */
+    @ParameterizedTest
+    @CsvSource({"true,false,former", "true,true,newcomer", "false,false,newcomer"})
+    void formerHoldersDataOfFormat8ReturnsAfterTheConversion(
+            boolean hasUndoLog, boolean isConfirmed, String expectedName) {
+        List.of(lost, server).forEach(fixture -> ApiFixture.runOnLoop(() -> selectEmptyDefaultAccount(fixture)));
+        List.of("shared", "lost")
+                .forEach(type -> formerHolder
+                        .put(DATA_PATH + type, "{'holder':'former'}")
+                        .assertOk());
+        newcomer.put(DATA_PATH + "shared", "{'holder':'newcomer'}").assertOk();
+        ApiFixture.runOnLoop(() -> {
+            ReplicatedStore log = server.gateway.replicatedStore;
+            if (hasUndoLog) {
+                long scopeId = requireNonNull(new JsonTable(log, Table.PROVISIONAL_ACCOUNTS).find("account", USER_ID))
+                        .get("scope_id")
+                        .longValue();
+                byte[] emptyVersion = {0, 0};
+                log.put(
+                        Table.UNDO_LOG
+                                .startKey()
+                                .writeBytes(log.listKeys(Table.ACCOUNT_DATA.createKey())
+                                        .getFirst())
+                                .toByteArray(),
+                        new ByteWriter()
+                                .writeLong(scopeId)
+                                .writeBytes(emptyVersion)
+                                .writeBoolean(false)
+                                .toByteArray());
+            } else {
+                log.listKeys(Table.PROVISIONAL_ACCOUNTS.createKey()).forEach(log::delete);
+            }
+            server.restartServer();
+        });
+        returnAllRecords(lost);
+
+        if (isConfirmed) {
+            ApiFixture.runOnLoop(() -> server.api.getAccounts().confirmHolder("nurse"));
+        }
+        User owner = isConfirmed ? newcomer : resetPassword();
+
+        owner.get(DATA_PATH + "lost").assertBody("{'holder':'former'}");
+        owner.get(DATA_PATH + "shared").assertBody("{'holder':'" + expectedName + "'}");
+    }
+
+    private static void selectEmptyDefaultAccount(ApiFixture fixture) {
+        ReplicatedStore log = fixture.gateway.replicatedStore;
+        JsonTable accounts = new JsonTable(log, Table.ACCOUNTS);
+        accounts.put(requireNonNull(accounts.find(USER_ID)).without("account_id"), USER_ID);
+        AccountRows.TABLES.forEach(table -> log.listKeys(table.createKey()).forEach(log::delete));
+        log.getAccountRows().initializeSelection(USER_ID, AccountRows.DEFAULT_ID);
+    }
+
     @Test
     void resetKeepsTheDataOfAnAccountWithoutAFormerHolder() {
         resetPassword().get(DATA_PATH + "m.secret_storage.default_key").assertBody("{'key':'newcomer'}");

@@ -62,9 +62,11 @@ final class AccountIds {
         return account.put(INHERITS, true).without(HAS_PREDECESSOR);
     }
 
-    /** Records that the data of {@code account} is another person's, and gives it a new ID. */
+    /** Records that the data of {@code account} is another person's, and gives it a new ID. The default ID stays, because it has the former holder's data too. */
     static void discardId(ObjectNode account, ServerContext context) {
-        account.withArrayProperty(DISCARDED_IDS).add(getId(account));
+        if (!getId(account).equals(AccountRows.DEFAULT_ID)) {
+            account.withArrayProperty(DISCARDED_IDS).add(getId(account));
+        }
         assignNewId(account, context);
     }
 

@@ -95,13 +95,13 @@ public final class Accounts {
         context.rooms().setEndedPositionFinder(this::findLastEndedPosition);
     }
 
-    /** Only an unconfirmed account is known to share its rows with another holder. */
+    /** An account that is unconfirmed, or was added after a known loss, can share its rows with another holder. */
     private void migrateUndoLog() {
         ReplicatedStore store = context.gateway().getReplicatedStore();
         for (String userId : listUserIds()) {
             Long scopeId = provisionalAccounts.findScopeId(userId);
             if (scopeId != null
-                    && devices.isUnconfirmed(userId)
+                    && (devices.isUnconfirmed(userId) || provisionalAccounts.followsLoss(userId))
                     && accountRows.getSelectedOwner(userId).equals(userId)) {
                 storeAccount(AccountIds.assignNewId(getAccount(userId), context), null);
                 UndoLogMigration.separateRows(store, userId, scopeId);

@@ -128,6 +128,11 @@ public final class ProvisionalAccounts {
         return scopeIdsByUser.get(userId);
     }
 
+    boolean followsLoss(String userId) {
+        ObjectNode row = rows.findLocal(ACCOUNT_PREFIX, userId);
+        return row != null && row.path(FOLLOWS_LOSS).booleanValue(false);
+    }
+
     private static @Nullable Long readScopeId(ObjectNode row) {
         return row.path(REVERTED).booleanValue(false) ? null : row.get(SCOPE_ID).longValue();
     }
