@@ -101,9 +101,11 @@ final class Containment {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** With a creator's rights, the thief can have removed all local users. */
+    /** With a creator's rights, the thief can have removed all local users. An upgrade copies a seal to a room without a revoked origin. */
     private boolean isAffected(Room room) {
-        return hasRevokedOrigin(room) && (isJoined(room) || RoomTakeover.hasCreatorOn(room, serverName));
+        return hasRevokedOrigin(room)
+                ? isJoined(room) || RoomTakeover.hasCreatorOn(room, serverName)
+                : liftsSeals && isJoined(room) && readSeal(room, SEAL_MARK);
     }
 
     private boolean isJoined(Room room) {

@@ -73,6 +73,53 @@ class StolenServerTest extends FederationFixture {
     }
 
     @Test
+    void rebuiltServerRepeatsNoChangeOfTheThiefAndLosesTheSealThatAnUpgradeHasCopied() throws Exception {
+        federation.addServer("east");
+        JsonClient carol = federation.registerUser("east", "carol");
+        federation.registerUser("east", "eve");
+        String oldId = TrainingRun.createRoom(bob, "General");
+        runOn("south", "room", "make-admin", oldId, "@alice:north");
+        TrainingRun.joinRoom(carol, oldId, "south");
+        TrainingRun.joinRoom(alice, oldId, "south");
+        waitUntil(() -> runOn("south", "room", "members", oldId).lines().count() == 3);
+        waitForReplica();
+        federation.stopServer("south");
+        Instant theftTime = getNextMillisecond();
+        alice.post("/rooms/" + oldId + "/invite", Map.of("user_id", "@eve:east"));
+        alice.post("/rooms/" + oldId + "/ban", Map.of("user_id", "@frank:south"));
+        waitUntil(() -> exportRoom("east", oldId).contains("@frank:south"));
+        federation.stopServer("east");
+        federation.stopServer("north");
+        federation.startServer("south");
+        revokeKey("north", "south");
+        runOn("south", "contain", "north", "--since", theftTime);
+        String newId = bob.post("/rooms/" + oldId + "/upgrade", Map.of("new_version", "org.dunmore.weft.3"))
+                .path("replacement_room")
+                .asString();
+        federation.startServer("east");
+        roomId = oldId;
+        waitUntil(() -> getSummary("east").equals(getSummary("south")));
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        startWithNewKey();
+        runRecover(recoveryKey);
+        waitUntil(() -> runOn("north", "user", "list").contains("@alice:north"));
+        waitUntil(() -> federation
+                .createAdminClient("north")
+                .get("/status")
+                .at("/server_log/complete")
+                .asBoolean());
+        String password =
+                runOn("north", "user", "reset-password", "--all").strip().split("\\s", -1)[1];
+        JsonClient returnedAlice = logInUser("north", "alice", password);
+
+        waitUntil(() -> returnedAlice.get("/sync").toString().contains("a thief may have sent it"));
+        assertThat(exportRoom("north", newId)).doesNotContain("@eve", "@frank");
+        runOn("south", "contain", "north", "--since", theftTime, "--lift");
+        sendText(returnedAlice, newId, "new report");
+        waitUntil(() -> exportRoom("south", newId).contains("new report"));
+    }
+
+    @Test
     void containNamesWhatNoLocalUserMayDo() throws Exception {
         Instant theftTime = getNextMillisecond();
         sendText(alice, roomId, "FAKE order");
@@ -226,10 +273,7 @@ class StolenServerTest extends FederationFixture {
         JsonClient thief = logInUser("north", "thief", "thief password");
         String token =
                 admin.post("/registration_tokens", Map.of()).path("token").asString();
-        waitUntil(() -> admin.get("/status")
-                        .at("/server_log/replicas/0/current")
-                        .asBoolean(false)
-                && admin.get("/status").at("/server_log/uncopied_records").isEmpty());
+        waitForReplica();
         federation.stopServer("north");
         revokeKey("north", "south");
         DataDirectories.deleteDirectory(directory.resolve("north/data"));
@@ -256,14 +300,19 @@ class StolenServerTest extends FederationFixture {
                 runOn("north", "user", "reset-password", "--all").strip().split("\\s", -1);
         assertThat(passwords).hasSize(4).startsWith("@alice:north");
         JsonClient returnedAlice = logInUser("north", "alice", passwords[1]);
-        waitUntil(() -> admin.get("/status")
-                        .at("/server_log/replicas/0/current")
-                        .asBoolean(false)
-                && admin.get("/status").at("/server_log/uncopied_records").isEmpty());
+        waitForReplica();
         federation.stopServer("north");
         DataDirectories.deleteDirectory(directory.resolve("north/data"));
         federation.startServer("north");
         waitUntil(() -> returnedAlice.get("/joined_rooms").toString().contains(roomId));
+    }
+
+    private void waitForReplica() throws Exception {
+        JsonClient admin = federation.createAdminClient("north");
+        waitUntil(() -> admin.get("/status")
+                        .at("/server_log/replicas/0/current")
+                        .asBoolean(false)
+                && admin.get("/status").at("/server_log/uncopied_records").isEmpty());
     }
 
     private String exportRoom(String serverName, String id) {

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.UpgradeRecords;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,39 @@ class UpgradeRepetitionTest extends UpgradeFixture {
 
         awaitMembership(newId, member, "leave");
         assertThat(listNotices(creator)).isEmpty();
+    }
+
+    /** Release 0.5.0 writes a receipt for each change that it holds, but copies only those of its own users and, as the upgrader, all. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void banWithAReceiptOfAnEarlierReleaseIsRepeatedOrReported(boolean isReceiptOfUpgrader) {
+        federation.splitOff(east);
+        String banId = moderator
+                .put("/rooms/" + roomId + "/state/m.room.member/" + guest.id, "{'membership':'ban'}")
+                .getString("event_id");
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, admin, "join");
+        ObjectNode content = Json.MAPPER.createObjectNode();
+        content.putObject(UpgradeRecords.MARK_PROPERTY)
+                .put("replaces", "")
+                .putObject("basis")
+                .putArray(roomId)
+                .add(banId);
+        ApiFixture server = isReceiptOfUpgrader ? west : north;
+        ApiFixture.runOnLoop(() -> server.rooms.authorEvent(
+                server.getRoom(newId),
+                new EventBody(
+                        (isReceiptOfUpgrader ? creator : admin).id,
+                        UpgradeRecords.RECEIPT_TYPE,
+                        Integer.toHexString((EventTypes.MEMBER + "/" + guest.id).hashCode()),
+                        Json.MAPPER.writeValueAsBytes(content))));
+        federation.exchangeEvents();
+        federation.healSplit();
+        awaitMembership(newId, moderator, "join");
+        awaitRepetitionTimeout(newId);
+
+        awaitMembership(newId, guest, isReceiptOfUpgrader ? "" : "ban");
+        assertThat(listNoticeTexts(creator)).hasSize(isReceiptOfUpgrader ? 1 : 0);
     }
 
     @ParameterizedTest

@@ -125,11 +125,13 @@ final class ChangeRepeater {
             if (!change.isInForce(validity)) {
                 return false;
             }
-            if (change.holdsIn(successor) || isCovered(change) || isDeclinedInvite(change)) {
+            if (change.holdsIn(successor) || wasCopied(change) || isDeclinedInvite(change)) {
                 recordDecision(change);
                 return false;
             }
-            if (change.action() == LateChange.Action.NOTIFY_SENDER) {
+            if (change.action() == LateChange.Action.NOTIFY_SENDER
+                    || change.isSignedByRevokedKey()
+                    || wasRefused(change)) {
                 return true;
             }
             String senderId = change.getSender();
@@ -149,8 +151,27 @@ final class ChangeRepeater {
             return isOverdue;
         }
 
+        /** The copy of a setting can differ from its original, and an earlier release has told the sender of one that it refused. */
+        private boolean wasCopied(LateChange change) {
+            return streamCoveringEvents(change)
+                    .anyMatch(copy -> change.kind() == LateChange.Kind.OTHER
+                            ? mayCopy(copy.getSender(), change)
+                            : change.holdsIn(successor, successor.getState(copy.getFrontierAfter())));
+        }
+
+        /** A mark of an earlier release covers all that its server held, also the changes that it left to another server. */
+        private boolean wasRefused(LateChange change) {
+            return streamCoveringEvents(change).anyMatch(copy -> mayCopy(copy.getSender(), change));
+        }
+
+        /** Returns whether an earlier release would copy {@code change} on the server of {@code authorId}. */
+        private boolean mayCopy(String authorId, LateChange change) {
+            return authorId.equals(successor.getEvent(0).getSender())
+                    || Identifiers.isUserOfServer(authorId, Identifiers.getServerName(change.getSender()));
+        }
+
         /** The room's own events outlast a data loss, and have the decisions of other servers and of earlier releases. */
-        private boolean isCovered(LateChange change) {
+        private Stream<StateEvent> streamCoveringEvents(LateChange change) {
             StateEvent event = change.write().event();
             StateGraph graph = successor.getStateGraph();
             String receiptKey = Integer.toHexString((event.getType() + "/" + event.getStateKey()).hashCode());
@@ -162,8 +183,10 @@ final class ChangeRepeater {
                     // Any member may write an invite, whose mark must not suppress a ban.
                     .filter(copy ->
                             copy.getMembership() != Membership.INVITE || change.kind() == LateChange.Kind.INVITE)
-                    .map(copy -> CopyMark.findMark(successor, copy))
-                    .anyMatch(mark -> mark != null && mark.coversWrite(change.write()));
+                    .filter(copy -> {
+                        CopyMark mark = CopyMark.findMark(successor, copy);
+                        return mark != null && mark.coversWrite(change.write());
+                    });
         }
 
         private boolean isDeclinedInvite(LateChange change) {
@@ -274,6 +297,10 @@ final class ChangeRepeater {
             String subject = change.getSender().equals(recipientId)
                     ? "Your " + change.describeChange()
                     : "The " + change.describeChange() + " by " + change.getSender();
+            if (change.action() != LateChange.Action.NOTIFY_MODERATORS && change.isSignedByRevokedKey()) {
+                return subject
+                        + " does not apply in the new room. Its server's key is revoked, so a thief may have sent it.";
+            }
             return subject
                     + (change.action() == LateChange.Action.NOTIFY_MODERATORS
                             ? " was canceled in the old room, but still applies in the new one. Review it there."

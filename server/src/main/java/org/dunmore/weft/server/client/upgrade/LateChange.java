@@ -53,6 +53,11 @@ record LateChange(StateWrite write, Kind kind, Action action) {
         return write.event().getSender();
     }
 
+    /** A thief may have sent such a change, so the rebuilt server must not repeat it under its new key. */
+    boolean isSignedByRevokedKey() {
+        return write.room().isSignedByRevokedKey(write.event().getPosition());
+    }
+
     /** Returns the level that a demotion has given to its subject. */
     long getNewLevel() {
         return write.getSubjectLevel(write.event().getFrontierAfter());
