@@ -209,6 +209,29 @@ class StolenServerTest extends FederationFixture {
     }
 
     @Test
+    void replacementKeepsABanThatTheThiefHasLiftedAlthoughItsTargetHasLeftSince() throws Exception {
+        JsonClient eve = federation.registerUser("south", "eve");
+        TrainingRun.joinRoom(federation.registerUser("south", "dana"), roomId, "north");
+        String path = "/rooms/" + roomId;
+        runOn("north", "room", "make-admin", roomId, "@bob:south");
+        alice.post(path + "/ban", Map.of("user_id", "@eve:south"));
+        Instant theftTime = getNextMillisecond();
+        alice.post(path + "/unban", Map.of("user_id", "@eve:south"));
+        awaitEqualRooms();
+        eve.post(path + "/join", Map.of());
+        eve.post(path + "/leave", Map.of());
+        revokeKey("north", "south");
+
+        String successorId = federation
+                .createAdminClient("south")
+                .post("/containments", Map.of("server_name", "north", "since_ts", theftTime.toEpochMilli()))
+                .findValuesAsString("replacement_room")
+                .getFirst();
+
+        assertThatThrownBy(() -> eve.post("/join/" + successorId, Map.of())).hasMessageContaining("banned");
+    }
+
+    @Test
     void administratorMayUpgradeARoomWhoseCreatorsKeyIsRevoked() throws Exception {
         runOn("north", "room", "make-admin", roomId, "@bob:south");
         awaitEqualRooms();

@@ -203,7 +203,19 @@ public final class RoomTakeover {
         while (event != null && (isStolen(event) || isAdmittedByThief(event))) {
             event = event.getReplacedEvent();
         }
-        return event;
+        return event == null || event.getMembership() == Membership.BAN ? event : restoreLiftedBan(event);
+    }
+
+    /** Returns the last honest ban in the lineage of {@code newest} if the thief has lifted it, and otherwise {@code newest}. */
+    private StateEvent restoreLiftedBan(StateEvent newest) {
+        StateEvent later = newest;
+        for (StateEvent event = newest.getReplacedEvent(); event != null; event = event.getReplacedEvent()) {
+            if (event.getMembership() == Membership.BAN && !isStolen(event)) {
+                return isStolen(later) ? event : newest;
+            }
+            later = event;
+        }
+        return newest;
     }
 
     private boolean isAdmittedByThief(StateEvent event) {
