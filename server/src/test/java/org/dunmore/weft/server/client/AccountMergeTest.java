@@ -191,6 +191,8 @@ class AccountMergeTest {
         getUser(lost, oldToken).put(path, "{'key':'former'}").assertOk();
         restored = new ApiFixture(lost, new MemoryStore());
         restored.gateway.logVerified = false;
+        // Accounts with equal creation times have a random order.
+        restored.wallClockOffsetMillis = 1000;
         createUser(restored, SPLIT_PASSWORD);
         getUser(restored, logIn(restored, SPLIT_PASSWORD))
                 .put(path, "{'key':'newcomer'}")
