@@ -32,9 +32,29 @@ Each object counts for the nearest field of ours on a shortest path from a root.
 - A request for advance bans decoded every member of its room, so a heal loaded all rooms' state again. It now selects the removals by their category. That scan took 0.4 to 0.8% of a heal, and without it 50 MB were live instead of 53.
 
 
+## Result
+
+`50aa67d9` alternated with the same commit plus this change, [routine updates](room-updates.md#routine-updates) and [the last delay](live-batches.md#the-last-delay-on-a-path). Real servers shared four cores of a machine at a load average of 30 to 70, so the times say little.
+
+```sh
+./weft scenario run scenarios/capacity/large-rooms.json --seed N --no-checker --concurrent-fills --report report.json
+```
+
+| Figure, two runs each | Before | After |
+|---|---|---|
+| Peak MiB: median server; highest | 280, 277; 285, 279 | 255, 252; **258, 259** |
+| MiB after a full collection in the heal | 73 to 81 | 39 to 55 |
+| Full collections of the eight servers in the heal; their seconds | 9, 13; 3.0, 4.1 | 12, 15; 2.6, 3.8 |
+| Seconds of young collections | 2.9, 3.1 | 3.4, 3.9 |
+| Heal, s | 7.0, 6.0 | 7.0, 7.4 |
+| A gap in 3,000 rooms, one run: heal, s; peak MiB | 6.4; 317 | 5.9; 307 |
+
+**It saves 25 MiB and no CPU time.** I expected fewer full collections. But the heap used to grow until it had 20 MB free, and now it has about as much without growing. A heal also loads again what was evicted, which may be why young collections take longer.
+A run of six such servers with 3% state changes and idle periods had no violation in the checker.
+
 ## What still stands in the way
 
-**A heal still runs about one full collection.** It promotes 31 MB, and the old generation has at most 26 free. A dump with its garbage showed 7 MB of new live data and 24 to 26 of garbage:
+**A heal still runs one or two full collections.** It promotes 31 MB, and the old generation has at most 26 free. A dump with its garbage showed 7 MB of new live data and 24 to 26 of garbage:
 7 of segments, 3 to 5 of arrays that are probably their former buffers, and up to 3 of writes. Readers share a segment's buffer, so it cannot be reused.
 The reserve of a catch-up would cover the difference, but it ends at 244 MiB resident, which a server has reached before.
 

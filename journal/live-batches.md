@@ -60,7 +60,7 @@ shared the cores in all but the third run, so that comparison needs an idle mach
 ## The last delay on a path
 
 Among 400 servers the delivery p99 was 304 ms, for a guard of 250, and 182 among ten. An event pays up to 20 ms at each of eight hops and up to 100 for its batch. **It then waited up to 70 ms more for a response,** however old it was:
-the least time between two responses was 10 ms plus three poll intervals, and the batches had raised that interval to 20 ms. It now omits the batches' interval, and the age at which an event ends the wait is 200 ms instead of 150.
+the least time between two responses was 10 ms plus three poll intervals, and the batches had raised that interval to 20 ms. It now omits the batches' interval, and the age at which an event ends the wait is 180 ms instead of 150.
 
 A model of one leaf with twelve rooms, 400 events a second, uniform delays and no pauses:
 
@@ -72,6 +72,7 @@ A model of one leaf with twelve rooms, 400 events a second, uniform delays and n
 | 10; 210 | 141; 199 | 149; 213 | 15 |
 
 The real p99 was 50 ms above the model's, probably from collections on the way. So the guard may still be missed narrowly.
+My first choice was 200 ms. With it, `live.json` on four busy cores had a p99 of 220 ms instead of 186, for 458 µs an event instead of 463 (one run each). That left too little for a slow response. The present limit was not measured.
 
 ## What separates it from 200 µs
 

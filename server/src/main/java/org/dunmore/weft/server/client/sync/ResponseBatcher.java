@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * only selects one of those bounds. See journal/live-cpu.md.
  */
 final class ResponseBatcher {
-    /** Covers one batch in the tree and eight typical hops, and leaves 50 ms of the delivery limit for the disk sync and the client. */
-    static final long MAX_EVENT_AGE_MILLIS = AppendRate.BATCH_MILLIS + 100;
+    /** Covers one batch in the tree and eight typical hops, and leaves 70 ms of the delivery limit for the disk sync and the client. */
+    static final long MAX_EVENT_AGE_MILLIS = AppendRate.BATCH_MILLIS + 80;
 
     /** A timer is kept if it is late by less than this. */
     private static final long TIMER_TOLERANCE_MILLIS = 3;

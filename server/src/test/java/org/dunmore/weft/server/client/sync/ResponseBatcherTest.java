@@ -31,7 +31,7 @@ class ResponseBatcherTest implements TimeSource {
     @CsvSource({
         "false, 1000000, 10",
         "true, 1000000, 100",
-        "true, 999840, 40",
+        "true, 999860, 40",
         "true, -9223372036854775808, 10",
         "true, 9223372036854775807, 100"
     })
