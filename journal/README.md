@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [blocked-pairs](blocked-pairs.md): Relays for servers that have addresses but cannot reach each other.
 - [link-scheduler](link-scheduler.md): Scheduling one link among the connections that share it.
 - [full-links](full-links.md): Where the links of a large site go in a heal, the order of rooms on a link, and what trunks need.
+- [needless-bytes](needless-bytes.md): Duplicates, early lazy links and saturated links in a heal, and the server log on a camp's uplink.
 - [dial-and-fetch-deadlines](dial-and-fetch-deadlines.md): The reserved share of dials, and how long a queued room waits before a second fetch.
 - [link-window](link-window.md): A camp's downlink beside its full uplink.
 - [camp-uplinks](camp-uplinks.md): What else crossed a camp's uplink in a heal, and the rules that keep it off.
