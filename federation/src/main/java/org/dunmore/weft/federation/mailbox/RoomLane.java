@@ -74,6 +74,10 @@ public final class RoomLane {
         return isUsable;
     }
 
+    public boolean isCamp(Peer peer) {
+        return homes.isCamp(peer);
+    }
+
     /** Returns whether the last {@code Hello} of {@code peer} has lacked the feature. */
     public boolean lacksFeature(Peer peer) {
         return context.peers().lacksHomesFeature(peer.getName());

@@ -33,9 +33,6 @@ public final class RoomQueue extends BatchQueue {
 
     private static final int MAX_BYTES = 4 << 20;
 
-    /** A server that is always online can wait for the destination, and then sends the rest in fewer batches. */
-    private static final int MAX_BATCH_COUNT_OUTSIDE_CAMPS = 4;
-
     /** Creates the batches of one queue. */
     public interface Source {
         /** Runs before batches leave, and may void the queue. */
@@ -174,9 +171,7 @@ public final class RoomQueue extends BatchQueue {
 
     @Override
     boolean hasUnqueuedContent() {
-        return byteCount < MAX_BYTES
-                && (homes.isOwnSiteCamp() || entries.size() < MAX_BATCH_COUNT_OUTSIDE_CAMPS)
-                && source.findBacklog() != null;
+        return byteCount < MAX_BYTES && source.findBacklog() != null;
     }
 
     @Override

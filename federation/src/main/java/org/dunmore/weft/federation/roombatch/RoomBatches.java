@@ -34,9 +34,6 @@ import org.slf4j.LoggerFactory;
 
 /** Passes the changes of small rooms to their members' queues, and received batches to their rooms. */
 public final class RoomBatches implements BatchRoutes {
-    /** Each pair of a room compares tips, so larger rooms use only their tree. */
-    private static final int MAX_SERVER_COUNT = 8;
-
     private static final long MEMBERS_POLL_MILLIS = 100;
 
     /** A member whose batches have had no receipt for this long counts as unreachable. */
@@ -84,20 +81,16 @@ public final class RoomBatches implements BatchRoutes {
         serverLog.setBatchPredicate(this::isInContact);
     }
 
-    static boolean isSmall(RoomReplica replica) {
-        return replica.getMembers().size() < MAX_SERVER_COUNT;
-    }
-
     @Override
     public boolean mayUseBatches(RoomReplica replica, Peer member) {
-        return isSmall(replica) && context.lane().isUsable(member);
+        return context.usesBatches(replica) && context.lane().isUsable(member);
     }
 
     /** A member without batches needs the whole tree. */
     @Override
     public boolean replacesDial(RoomReplica replica, Peer member) {
         return !member.isConnected()
-                && isSmall(replica)
+                && context.usesBatches(replica)
                 && context.lane().replacesDial(member)
                 && replica.getMembers().stream().noneMatch(context.lane()::lacksFeature);
     }
@@ -153,7 +146,7 @@ public final class RoomBatches implements BatchRoutes {
             }
             changedRooms.remove(room);
             // The list of members lags while a stream has packs.
-            if (replica != null && isSmall(replica) && replica.hasQueuedPacks() && laggingRooms.add(room)) {
+            if (replica != null && context.usesBatches(replica) && replica.hasQueuedPacks() && laggingRooms.add(room)) {
                 context.getScheduler().scheduleAction(context.getNow() + MEMBERS_POLL_MILLIS, () -> {
                     laggingRooms.remove(room);
                     handleChanged(room);
@@ -168,7 +161,7 @@ public final class RoomBatches implements BatchRoutes {
                 var _ = rooms.openMember(replica);
             }
         }
-        if (isSmall(replica)) {
+        if (context.usesBatches(replica)) {
             listAdmittingPeers(replica).forEach(peer -> openMember(replica, peer));
         }
     }
@@ -179,7 +172,7 @@ public final class RoomBatches implements BatchRoutes {
             return replica.listAdmittingPeers();
         }
         Set<String> names = replica.getRoom().getServers().getAdmittingServers();
-        return names.size() > MAX_SERVER_COUNT
+        return names.size() > BatchContext.MAX_SERVER_COUNT
                 ? List.of()
                 : names.stream()
                         .filter(name -> !name.equals(context.node().getServerName()))

@@ -11,9 +11,7 @@ import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Removals;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.mailbox.RoomQueue;
-import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
-import org.dunmore.weft.federation.reconcile.Dissemination;
 import org.dunmore.weft.federation.reconcile.OfflineLink;
 import org.dunmore.weft.federation.reconcile.OfflinePackExport;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -35,9 +33,6 @@ final class RoomMember {
 
     /** The events of other origins cannot be divided, and a batch has a limit. */
     private static final int MAX_PACK_BYTES = 192 << 10;
-
-    /** A connected member has this long to join the tree. */
-    private static final long LINK_MILLIS = 5000;
 
     /** After a member's request, it gets batches for this long although the tree claims to reach it, since a relay may withhold. */
     private static final long DISTRUST_MILLIS = 3_600_000;
@@ -295,23 +290,16 @@ final class RoomMember {
 
     /** Returns whether the room's links do not carry new events to the member. */
     boolean isOutsideTree() {
-        Connection connection = peer.getConnection();
-        Dissemination tree = replica.getDissemination();
-        if (connection == null) {
-            return !replica.isJoined()
-                    || !isAdmitted
-                    || tree.isAbsent(peer)
-                    || context.getNow() - lastRequestMillis < DISTRUST_MILLIS;
-        }
-        return replica.isJoined()
-                && tree.isAbsent(peer)
-                && context.getNow() - Math.max(connection.getOpenedMillis(), tree.getAbsenceStartMillis(peer))
-                        >= LINK_MILLIS;
+        return !peer.isConnected()
+                && (!replica.isJoined()
+                        || !isAdmitted
+                        || replica.getDissemination().isAbsent(peer)
+                        || context.getNow() - lastRequestMillis < DISTRUST_MILLIS);
     }
 
     /** Returns whether the member gets the room's changes unrequested. */
     private boolean isFollowed() {
-        return !isClosed && RoomBatches.isSmall(replica);
+        return !isClosed && context.usesBatches(replica);
     }
 
     private boolean hasDueEvents() {

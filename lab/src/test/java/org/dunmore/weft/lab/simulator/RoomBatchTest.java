@@ -99,13 +99,11 @@ class RoomBatchTest {
     @Test
     void membersWhoAllWriteConvergeInTwoRounds() {
         RoomBatchFixture camps = new RoomBatchFixture(4);
-        List<SimulatedServer> members = new ArrayList<>(camps.homes.camps);
-        members.add(camps.homes.hub.getLast());
+        List<SimulatedServer> members = camps.homes.camps;
         RoomId roomId = camps.simulation.createRoom(members);
         camps.disconnectCamps();
 
         for (SimulatedServer camp : camps.homes.camps) {
-            camps.sendMessages(camps.homes.hub.getLast(), roomId, 1);
             camps.sendMessages(camp, roomId, 3);
             camps.homes.startContact(camp);
             camps.simulation.runFor(7000);
@@ -116,6 +114,19 @@ class RoomBatchTest {
         camps.homes.camps.forEach(camps::runContacts);
 
         assertThat(camps.simulation.hasConverged(roomId, members)).isTrue();
+    }
+
+    @Test
+    void roomWithAServerAtTheHubUsesNoBatches() {
+        RoomBatchFixture camps = new RoomBatchFixture(2);
+        RoomId roomId = camps.createRoom(camps.origin, camps.destination, camps.homes.hub.getLast());
+        camps.disconnectCamps();
+        EventId eventId = camps.sendMessages(camps.origin, roomId, 3);
+
+        camps.runContacts(camps.origin, camps.destination);
+
+        assertThat(camps.destination.hasEvent(roomId, eventId)).isTrue();
+        assertThat(camps.homes.sentBatchCounts).containsOnly(0);
     }
 
     @Test
