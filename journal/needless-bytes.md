@@ -56,8 +56,13 @@ With 3 to 6 s for the detection, the first 18 s had 2.6 s instead of 1.7, so it 
 
 `camps` took 175 s on real servers that shared six threads, for a bound of 119. Seven uplinks had finished by 96 s. On the eighth, one of two servers had sent its gaps, and its server log then took 27% of the link from the other for a minute.
 The simulator's scenarios have no server log, which is why they take about 125 s. Chunks now also yield to a queue that a ping finds in the 10 minutes after a heal.
+**That has not fixed the scenario.** The same seed then timed out at 360 s, because room batches took almost half of that uplink, as the simulator showed. With batches narrowed to rooms of camps only, it took 206 s, beside other work on the same threads. That run was not traced.
 
 On a flapping link of 64 kbit/s, one pack outlasted the stall timeout, and seven candidates then started fetches 15 s apart. Now one runs at a time. The flapping seed 115 went from over 23 contacts to 21, 103 from 19 to 16, and 16 other seeds did not change.
+
+## The gate
+
+8 of its 21 networks miss 10 s + 1.25 × the flow floor, where 10 did: all three of `attack` (24, 29 and 36 s), two of `line`, one of `contacts` and two of `camps`. That run preceded the narrowing of room batches, and other changes of the release contribute to it.
 
 ## What failed or was wrong
 
