@@ -34,6 +34,24 @@ Two camps that are never online together could pass room keys, but had no room. 
 Simulated, with camps on 64 kbit/s up and 700 ms (`HomeInviteTest`, one seed): one contact of 15 s of each camp suffices for the invite and the join, also for metered camps, behind NAT and with one unlabeled hub.
 On six real servers on loopback, with a withholding home of both camps (`web/test/camps.test.js`), the whole exchange of three messages took 68 s, with a wipe of the honest homes.
 
+`scenarios/alternating-camps.json` needed three contacts on eight real servers, without a violation (one run).
+
+## Many camps
+
+`scripts/generate-camps.py` prints a hub with camps on uplinks of 64 to 256 kbit/s, in two groups that are never online together. The servers write 50 encrypted messages each, on average, while all camps are offline. The groups then take turns of 30 s.
+Each size was simulated once, at `5ad5633d`. Three contacts are the least possible. No run throttled or refused a server.
+
+| Servers, of which at the hub | Rooms | Contacts until all have arrived | Mean kB that a camp sends in each | Largest heap of a server's protocol, MiB |
+|---|---|---|---|---|
+| 200, 12 | 4,000 | 3 | 59, 63, 20 | 5.1 |
+| 500, 24 | 10,000 | 3 | 69, 70, 21 | 9.8 |
+| 1,000, 48 | 20,000 | Unknown: the run had not ended after 21 minutes | | |
+
+- **The schedule limits the delivery** up to 500 servers. A camp's 60 to 70 kB take about 9 s of the slowest uplink. The last contact still costs 20 kB; its split into receipts and upkeep was not measured. With 100 servers in four groups, 7 contacts sufficed, which is also the least possible.
+- **The simulator's one thread limits the size.** 200 servers took 3 minutes, and 500 took 7. With 1,000, the set-up alone took 8 minutes and 18 GB. The slower contacts may also mean that more than three were needed.
+- In 15 s of samples of a contact among 1,000, queues took 53% of that thread. `HomeRanking.listSharedCandidates` took 17%, because it scans the whole directory for each camp on each server. Filtering the hub's servers once should remove most of that.
+- The first generator used `fill`, whose messages the simulator sends one after another, so it now uses a load.
+
 ## Not built
 
 - **The search for people.** User lists wait for the first 20 s of each contact, and a metered camp needs a week. A query to a home would work at once, but shows it the search terms and fails offline. The next step is to let lists flow in short contacts, the camps of shared rooms first.
