@@ -62,7 +62,7 @@ On a flapping link of 64 kbit/s, one pack outlasted the stall timeout, and seven
 
 ## The gate
 
-8 of its 21 networks miss 10 s + 1.25 × the flow floor, where 10 did: all three of `attack` (24, 29 and 36 s), two of `line`, one of `contacts` and two of `camps`. That run preceded the narrowing of room batches, and other changes of the release contribute to it.
+8 of its 21 networks miss 10 s + 1.25 × the flow floor, where 10 did: all three of `attack` (24, 29 and 36 s), two of `line`, one of `contacts` and two of `camps`, which also broke P4 (72 s for 60, and 127 for 100). That run preceded the narrowing of room batches, and other changes of the release contribute to it.
 
 ## What failed or was wrong
 
