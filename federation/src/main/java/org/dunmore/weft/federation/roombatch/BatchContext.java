@@ -19,8 +19,13 @@ record BatchContext(NodeContext node, PeerManager peers, RoomLane lane, ReceiptE
     boolean usesBatches(RoomReplica replica) {
         List<Peer> members = replica.getMembers();
         return members.size() < MAX_SERVER_COUNT
-                && members.stream().allMatch(lane::isCamp)
-                && lane.isCamp(peers.getDirectory().getPeer(node.getServerName()));
+                && members.stream().allMatch(this::isAloneAtCamp)
+                && isAloneAtCamp(peers.getDirectory().getPeer(node.getServerName()));
+    }
+
+    /** Servers that share an uplink would each send and get their own batches, which outweigh a heal (journal/room-batches.md). */
+    private boolean isAloneAtCamp(Peer server) {
+        return lane.isCamp(server) && peers.getDirectory().getSites().getSize(server.getPublishedSite()) <= 1;
     }
 
     Scheduler getScheduler() {
