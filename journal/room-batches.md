@@ -28,10 +28,30 @@ Simulated, without server logs. The shared scenarios have 16 hub servers and 80 
 | Returning servers leave a seed at a camp alone | | 57 | |
 | Live packs; statuses and receipts share compressed packets | 37 | 52 | |
 | A delivery window three times as large; homes dialed without a probe; 15 s for a returning destination | | 49, 53 | 17; 33 |
+| **As released:** only rooms whose servers are all alone at camps | 34 | 62 | 53; 82 |
 
-At a third of the rates the slowest uplink is full throughout: of a mean 105 kB, 63 are batches for 44 kB of events, 16 headers and acknowledgements, 10 dials and handshakes, and 7 statuses and receipts.
+The last row misses the 60 s and the 40 kB, because a camp dials its 13 or so peers at the hub again. The next section has the reason.
+
+Before that last change, at a third of the rates the slowest uplink is full throughout: of a mean 105 kB, 63 are batches for 44 kB of events, 16 headers and acknowledgements, 10 dials and handshakes, and 7 statuses and receipts.
 
 A contact of 10 s on 64 kbit/s and 700 ms leaves 29 to 34 kB at a home, of the 56 that the link carries after the first 3 s. Five handshakes and the offer take the first 4 s of a resumed upload, and the last batch is cut off.
+
+## Which rooms
+
+The first rule was tuned on sparse chats alone. `scenarios/camps.json` has 40 messages a second, camps of up to three servers that cannot reach each other, and most rooms with a member at the hub. Simulated with seed 702, one run each:
+
+| Batches are used | Heal, s | Mailbox bytes for each link and direction, kB |
+|---|---|---|
+| Never | 117 | 0 |
+| For any pair with a camp, also on a connection outside the tree | 294 | 2,184 |
+| In rooms of two servers, and rooms of camps alone | 177 | 269 |
+| In rooms of camps alone, and never on a connection | 163 | 197 |
+| The same, paused while a gap is sent; or sent or received | 141; 132 | 162; 144 |
+| In rooms without a camp of several servers, and never on a connection | 137 | 130 |
+| **In rooms whose servers are all alone at camps** | 117 | Under 3 |
+
+A live event costs about 700 bytes for each member in a batch, with its statuses and receipt, and batches precede gaps on the link. Part of the loss is real work: without batches, the rooms of camps that cannot reach each other are neither delivered nor awaited.
+To widen the rule, batches must first take their turn in the link scheduler, a busy pair must change to a connection, and a site must share one batch.
 
 ## What failed
 
@@ -49,4 +69,5 @@ A contact of 10 s on 64 kbit/s and 700 ms leaves 29 to 34 kB at a home, of the 5
 - After a start, a camp dials as before until each peer has shown the feature. A stored flag would save that.
 - While a member stays away, the server log still uploads two copies of the unconfirmed events when the link is idle, and after a day the whole room.
 - A busy pair never changes to a connection, although that is cheaper after about ten batches.
+- No heal with batches has been timed on real servers.
 - The random simulations run without a mailbox, and so without batches.

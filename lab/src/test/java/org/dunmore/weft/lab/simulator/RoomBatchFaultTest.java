@@ -168,6 +168,7 @@ class RoomBatchFaultTest {
         assertThat(camps.getProgress(roomId, eventId)).isEqualTo(BatchProgress.DELIVERED);
     }
 
+    @Test
     @ExpectedToFail(
             value = "a room that a server has lost returns only over a connection or in a bundle",
             withExceptions = AssertionError.class)

@@ -19,6 +19,7 @@ import org.dunmore.weft.lab.simulator.HomesTest.Federation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small rooms of camps that are never online together, and what a contact costs. */
 class RoomBatchTest {
@@ -127,6 +128,25 @@ class RoomBatchTest {
 
         assertThat(camps.destination.hasEvent(roomId, eventId)).isTrue();
         assertThat(camps.homes.sentBatchCounts).containsOnly(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a server that is alone at its camp uses room batches",
+            withExceptions = AssertionError.class)
+    void campOfTwoServersChatsThroughHomes() {
+        RoomBatchFixture camps = new RoomBatchFixture(1, HUB_SIZE, 3, (_, server) -> {
+            if (server.getIndex() > HUB_SIZE) {
+                server.setSite("shared");
+            }
+        });
+        RoomId roomId = camps.createRoom(camps.origin, camps.destination);
+        camps.disconnectCamps();
+        EventId eventId = camps.sendMessages(camps.origin, roomId, 1);
+
+        camps.runContacts(camps.origin, camps.destination);
+
+        assertThat(camps.destination.hasEvent(roomId, eventId)).isTrue();
     }
 
     @Test
