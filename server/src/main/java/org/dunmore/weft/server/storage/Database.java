@@ -464,11 +464,11 @@ public final class Database implements AutoCloseable {
      * on meanwhile. A checkpoint within its lifetime keeps its files: see {@link #awaitCheckpointRelease}.
      */
     public void purgeDeletedData() {
-        purgeDeletedData(Long.MAX_VALUE);
+        purgeDeletedData(Long.MAX_VALUE, this::getFreeBytes);
     }
 
-    /** {@code maxWindowBytes} limits a step of {@link BlobMover#replaceFiles}, which otherwise follows the free space. */
-    void purgeDeletedData(long maxWindowBytes) {
+    /** {@code maxWindowBytes} limits a step of {@link BlobMover#replaceFiles}, which otherwise follows the free space. {@code freeBytes} decides whether the purge starts. */
+    void purgeDeletedData(long maxWindowBytes, LongSupplier freeBytes) {
         purgeLock.lock();
         try {
             requireOpenHandle();
@@ -477,6 +477,10 @@ public final class Database implements AutoCloseable {
             long stepBytes = Math.min(measureDataBytes(), PURGE_STEP_BYTES);
             if (mirrored && !mirror.isReduced() && getFreeBytes() < GroupCommitter.RESUME_BYTES + 2 * stepBytes) {
                 mirror.setReduced(true);
+            }
+            // The first step is a flush, and a flush that fails for lack of space fails all later writes.
+            if (marker != null && freeBytes.getAsLong() < PURGE_RESERVE_BYTES) {
+                throw new IOException("the rewrite needs " + (PURGE_RESERVE_BYTES >> 20) + " MiB of free space");
             }
             Map<Integer, Long> lengthsByNumber;
             synchronized (this) {

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
@@ -41,7 +42,8 @@ class PurgeSpaceTest {
             }
             long initialBytes = measureFiles(directory);
 
-            CompletableFuture<Void> purge = CompletableFuture.runAsync(() -> database.purgeDeletedData(8 << 20));
+            CompletableFuture<Void> purge =
+                    CompletableFuture.runAsync(() -> database.purgeDeletedData(8 << 20, database::getFreeBytes));
             long peakBytes = 0;
             while (!purge.isDone()) {
                 peakBytes = Math.max(peakBytes, measureFiles(directory));
@@ -90,6 +92,19 @@ class PurgeSpaceTest {
                         .as("%s", file)
                         .isFalse();
             }
+        }
+    }
+
+    @Test
+    void purgeBelowItsReserveStartsNoFlush() throws IOException {
+        try (Database database = new Database(directory)) {
+            database.applyWrites(store -> store.put(Table.COUNTERS.createKey(0), new byte[100]));
+            List<Path> logs = DataFile.LOG.listFiles(directory);
+
+            assertThatThrownBy(() -> database.purgeDeletedData(Long.MAX_VALUE, () -> 1 << 20))
+                    .hasRootCauseMessage("the rewrite needs 12 MiB of free space");
+
+            assertThat(DataFile.LOG.listFiles(directory)).isEqualTo(logs);
         }
     }
 
