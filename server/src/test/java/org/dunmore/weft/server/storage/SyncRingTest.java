@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SyncRingTest {
     @TempDir
@@ -94,6 +95,30 @@ class SyncRingTest {
             database.purgeDeletedData();
 
             assertThat(FileSearch.findMatches(directory, text)).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a record names its log only by number", withExceptions = AssertionError.class)
+    void ringOfAnotherDirectoryLeavesTheLogUnchanged(@TempDir Path otherDirectory) throws IOException {
+        try (Database database = new Database(directory)) {
+            writeRows(database, 0, 10);
+        }
+        try (Database database = new Database(otherDirectory)) {
+            writeRows(database, 10, 20);
+            Files.copy(otherDirectory.resolve(SyncRing.FILE_NAME), directory.resolve(SyncRing.FILE_NAME));
+        }
+        Path log = DataFile.LOG.listFiles(directory).getLast();
+        byte[] expected = Files.readAllBytes(log);
+
+        SyncRing.restoreLogs(directory);
+
+        assertThat(Files.readAllBytes(log)).isEqualTo(expected);
+    }
+
+    private static void writeRows(Database database, int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            database.writeBatch(List.of(new Write(createKey(index), createValue(index))), true);
         }
     }
 
