@@ -24,42 +24,42 @@ scripts/profile-heal.py run DIRECTORY FILE --hosts LIST --host-index I --dedicat
 Machines differ in speed by up to a factor of two, and runs did not alternate with 0.5.0, so small differences mean nothing. The runs for the next table had no profiler, and only `remote-federation` had debug logs and the checker.
 In the earlier runs further below, a few machines ran a sampling profiler, and the heals of 400 servers had debug logs. Those ended with equal digests, without the checker.
 
-## Where the time goes with trunks
+## Where the time goes after the redesigns
 
 These runs had no profiler and no checker. The 400 servers ended with equal digests.
 
-| | `federation`, `5ad5633d`, seed 7312 | `remote-federation`, `44c06b39`, seed 7314 | `headroom` with a tenth of its gap, `5ad5633d`, seed 7313 |
+| | `federation`, `5ad5633d`, seed 7312 | `remote-federation`, `44c06b39` without trunks, seed 7314 | `headroom` with a tenth of its gap, `5ad5633d`, seed 7313 |
 |---|---|---|---|
-| **Heal time**; at `d8bafc89` | **9.1 s**; 8.6 | **61.9 s**; 80.1 | **Over 130 s,** the timeout |
+| **Heal time**; at `d8bafc89` | **9.1 s**; 8.6 | **55.2 s**; 80.1 | **Over 130 s,** the timeout |
 | The limit, counted as below | About 1 s | 27 s | About 2 s, beside live events that need half of the threads |
 | Servers below | The 150 in the large room | The 27 that stored over 100,000 events | The 409 that did |
-| Have stored a tenth: half; 90%; the last | 0.9; 1.5; 1.8 s | 16; 24; 29 s | 5; 8; 22 s |
-| Half | 2.6; 3.2; 4.3 s | 30; 48; 49 s | 15; 23; 68 s |
-| 95% | 4.3; 5.3; 7.6 s | 38; 61; 62 s | 26; 39; 136 s |
-| Serve everything | 5.1; 6.2; 9.1 s. Tail 2.9 s | 39; 62; 62 s. No tail | 35; 45; five did not |
-| Event loops until 90%: computing | 52% | 21% | 28% |
+| Have stored a tenth: half; 90%; the last | 0.9; 1.5; 1.8 s | 19; 26; 28 s | 5; 8; 22 s |
+| Half | 2.6; 3.2; 4.3 s | 33; 42; 45 s | 15; 23; 68 s |
+| 95% | 4.3; 5.3; 7.6 s | 41; 55; 55 s | 26; 39; 136 s |
+| Serve everything | 5.1; 6.2; 9.1 s. Tail 2.9 s | 43; 55; 55 s. No tail | 35; 45; five did not |
+| Event loops until 90%: computing | 52% | 22% | 28% |
 | In the kernel | 3% | 2% | 2% |
 | On disk | 0%; the commit thread 2% | 0%; the commit thread 1% | 0%; the commit thread 1% |
 | Stopped for a collection | 11% | 3% | 14% |
 | Waiting for a core | 13% | 3% | 44% |
-| Idle | 21% | 71% | 12% |
-| Confirmation in the heal: median; p99 | 4 ms; 199 ms | 4 ms; 127 ms | 35 ms; 2.1 s |
-| Delivery within a side in the heal | 157 ms; 4.0 s | 223 ms; 1.5 s | 445 ms; 65 s |
-| Delivery before any fault | 151 ms; 359 ms | 435 ms; 2.8 s | 337 ms; 11 s |
-| Set-up; peak memory | 41 s; 312 MiB | 186 s; 320 MiB | 136 s; 319 MiB |
+| Idle | 21% | 70% | 12% |
+| Confirmation in the heal: median; p99 | 4 ms; 199 ms | 4 ms; 118 ms | 35 ms; 2.1 s |
+| Delivery within a side in the heal | 157 ms; 4.0 s | 212 ms; 2.0 s | 445 ms; 65 s |
+| Delivery before any fault | 151 ms; 359 ms | 344 ms; 2.1 s | 337 ms; 11 s |
+| Set-up; peak memory | 41 s; 312 MiB | 207 s; 302 MiB | 136 s; 319 MiB |
 
-**Field links: the last were the members of the large room, which waited for the links.** 47 MB entered the site instead of 74, which is 71% of its links, so they are no longer full.
-The first 10 s carry little, the large room starts last and uses the two longest links poorly, and in an earlier run a tenth of the bytes were duplicates. [trunks](trunks.md#next) and [needless-bytes](needless-bytes.md) have the next steps.
+**Field links: the last were the members of the large room, which waited for the links.** 46 MB entered the site instead of 74, which is 79% of its links, so they are no longer full.
+In the traced runs the first 10 s carried little, the large room started last and used the two longest links poorly, and a tenth of the bytes were duplicates. [trunks](trunks.md#next) and [needless-bytes](needless-bytes.md) have the next steps.
 
-| `remote-federation`, one run each on other machines | Seed | Heal, s | MB in | The gap; duplicates, MB |
+| `remote-federation`, one run each | Seed | Heal, s | MB in | The gap; duplicates, MB |
 |---|---|---|---|---|
 | `ff100d11`; [what crossed](pack-overhead.md#problem) | 7311 | 87.6 | 78 | 28.5; 4.1 |
 | With the first version of trunks | 7311 | 78.6 | 71 | 25.8; 8.4 |
 | With larger, abbreviated packs instead | 7311 | 74.5 | 68 | 18.4; 6.9 |
 | `71c2974e`: both, and fewer lazy links | 7311 | 63.9 | 49 | 18.2; 5.1 |
 | A little later, with grants on circuits | 7311 | 76.0 | 49 | 18.5; 3.3 |
-| `44c06b39` | 7314 | 61.9 | 47 | |
-| The same without trunks, on the same machines | 7314 | OFFRESULT | |
+| `44c06b39` with trunks | 7314 | 61.9 | 47 | |
+| The same without trunks, on the same machines | 7314 | **55.2** | 46 | |
 
 The first five ran with a trace of the frames, and those with trunks also with debug logs.
 

@@ -2,6 +2,21 @@
 
 [trunks.md](../docs/internals/trunks.md) describes the result. Figures are from real servers or kernel TCP, one run each, unless they say otherwise.
 
+## Why they are off by default
+
+They had to gain 15% on real servers. At `44c06b39`, on the same machines and seed, one run each:
+
+| `remote-federation` | With trunks | Without |
+|---|---|---|
+| Heal; small rooms, s | 61.9; 36 | **55.2; 24** |
+| Into the site, MB | 47 | 46 |
+| The median server's CPU time in the heal, s | 13.2 | 11.9 |
+| Delivery before the cut: median; p99, s | 0.44; 2.8 | 0.34; 2.1 |
+
+With trunks the links were 71% full, and without them 79%. The direct connections have the link scheduler, which orders the rooms of a whole link, and the trunks lose that.
+The gain of the earlier runs below came from [larger packs](pack-overhead.md) and [fewer duplicates and connections](needless-bytes.md), which arrived at the same time. The 36 servers on one link predate those too, so that gain needs a new measurement.
+If it does not hold, trunks should leave the tree.
+
 ## Problem
 
 In `remote-federation` at `ff100d11`, 78 MB entered the returning site in 87.6 s, over 3,800 connections. TCP's headers took 6.8 MB, its acknowledgements 3.8, and its opening packets and resets 1.9.

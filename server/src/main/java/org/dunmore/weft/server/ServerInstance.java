@@ -199,7 +199,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
             node.getRecovery().suspectLoss();
             node.getReplicatedStore().clearLatestImport();
         }
-        node.getRelays().setTrunksEnabled(TcpOptions.isBbrAvailable());
+        node.getRelays().setTrunksEnabled(federation.trunks() && TcpOptions.isBbrAvailable());
         FederationTls tls = new FederationTls(setup.identity(), setup.trustRoot());
         ProtocolDriver newDriver = new ProtocolDriver(
                 node.getRelays()

@@ -36,7 +36,12 @@ final class Gateways {
     private final Map<Key, List<Peer>> candidates = new HashMap<>();
     private final Set<Peer> peersWithoutFeature = new HashSet<>();
     private int directoryVersion;
-    private boolean enabled = true;
+
+    /**
+     * Off by default. Trunks save two thirds of TCP's headers, but a heal of 400 servers over four links took 12% longer, and a
+     * hostile gateway can delay one beyond P4. They are for two trusted large sites with one long link (journal/trunks.md).
+     */
+    private boolean enabled;
 
     /** {@code links} is a view of the direct connections, by peer name. */
     Gateways(NodeContext context, PeerManager peers, Map<String, RelayLink> links) {

@@ -80,6 +80,7 @@ public final class ServerProcess implements TimeSource {
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
         node.setPenaltyListener(
                 penalty -> simulation.penaltyListeners.forEach(listener -> listener.accept(server, penalty)));
+        node.getRelays().setTrunksEnabled(simulation.usesTrunks);
         node.setWorkerCount(server::getWorkerCount);
         node.setPacketRoundTrips(id -> {
             SimulatedConnection connection = connectionsById.get(id);

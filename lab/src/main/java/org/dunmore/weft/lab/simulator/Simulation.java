@@ -63,6 +63,7 @@ public final class Simulation {
     private @Nullable Consumer<String> traceOutput;
     private RoomVersion roomVersion = RoomVersion.valueOf(System.getProperty("weft.room.version", "WEFT_2"));
     boolean serverLogsEnabled;
+    boolean usesTrunks;
     boolean reportsEnabled;
 
     @Nullable
@@ -135,6 +136,11 @@ public final class Simulation {
     /** Omits the checks of each stored event on servers that start later. They cost more than a bulk import. */
     public void disableEventChecks() {
         checker.checksEvents = false;
+    }
+
+    /** Makes the servers that start later take part in trunks. */
+    public void enableTrunks() {
+        usesTrunks = true;
     }
 
     /** Makes the servers that start later replicate their server logs, with {@link Identities#RECOVERY_KEY}. */

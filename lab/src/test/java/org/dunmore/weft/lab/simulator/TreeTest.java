@@ -225,9 +225,9 @@ class TreeTest {
         TreeFixture fixture = new TreeFixture("a".repeat(32) + "b".repeat(32) + "c".repeat(32))
                 .addLink("ab", FAST_BITS_PER_SECOND, 40)
                 .addLink("ac", 1_000_000, 100)
-                .addLink("bc", FAST_BITS_PER_SECOND, 600)
-                .startServers();
-        fixture.simulation.runFor(60_000);
+                .addLink("bc", FAST_BITS_PER_SECOND, 600);
+        fixture.simulation.enableTrunks();
+        fixture.startServers().simulation.runFor(60_000);
         RoomId roomId = fixture.createRankedRoom(10, 42, 74);
         assertThat(fixture.getParents(roomId)).containsEntry(74, 10);
         assertThat(new TrunkFixture.Pair(fixture.simulation.getServer(10), fixture.simulation.getServer(74), roomId)

@@ -38,6 +38,7 @@ final class TrunkFixture {
     TrunkFixture(long seed, int siteSize, int roundTripMillis) {
         simulation = new Simulation(seed, 2 * siteSize);
         simulation.disableEventChecks();
+        simulation.enableTrunks();
         network = simulation.getNetwork();
         westServers = simulation.getServers().subList(0, siteSize);
         eastServers = simulation.getServers().subList(siteSize, 2 * siteSize);
