@@ -315,6 +315,20 @@ class UpgradeRepetitionTest extends UpgradeFixture {
         awaitMembership(newId, guest, "ban");
     }
 
+    /** The server of the earlier release has stopped between its two copies. */
+    @Test
+    void copyOfAnEarlierReleasePassesThroughALaterUpgrade() {
+        String middleId = upgradeAndMove(roomId);
+        String lastId = upgradeAndMove(middleId);
+        ObjectNode mark = Json.MAPPER
+                .createObjectNode()
+                .put("event_id", RoomId.parse(roomId).createEventId().toString());
+
+        authorCopy(middleId, EventTypes.MEMBER, member.id, "'membership':'ban'", mark);
+
+        awaitMembership(lastId, member, "ban");
+    }
+
     @Test
     void chainOfFortyUpgradesMovesItsMembersAndAConcurrentBan() {
         federation.splitOff(east);

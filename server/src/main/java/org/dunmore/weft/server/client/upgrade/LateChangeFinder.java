@@ -63,7 +63,8 @@ final class LateChangeFinder {
             return;
         }
         boolean isOwnChange = mark == null && Identifiers.isUserOfServer(event.getSender(), serverName);
-        if ((mark != null && mark.isRepetition()) || !links.followsUpgrade(room, event)) {
+        // A repetition, or a copy by an earlier release, also passes through later upgrades.
+        if (mark != null || !links.followsUpgrade(room, event)) {
             for (StateWrite part : listWrites(write)) {
                 LateChange.Kind kind = LateChange.classifyWrite(part);
                 if (kind != LateChange.Kind.OTHER) {
