@@ -197,6 +197,8 @@ final class ParentSelector {
         List<Peer> neighbors = selector.getNeighbors();
         Peer alternative = neighbors.stream()
                 .filter(peer -> peer.isConnected()
+                        && !ParentSearch.isLate(peer)
+                        && !wasRecentlySilent(peer, now)
                         && !peer.getSite().equals(current.getSite())
                         && !penalties.isDemoted(peer, now)
                         && !penalties.saturatedLinks.isAvoided(peer, now)
@@ -237,10 +239,14 @@ final class ParentSelector {
         return null;
     }
 
+    private boolean wasRecentlySilent(Peer peer, long now) {
+        return peer.equals(lastSilentParent) && now < returnBackoff.getEndMillis();
+    }
+
     private boolean isWorthExchanging(Peer current, Peer preferred, long now) {
         if (penalties.isDemoted(preferred, now)
                 || (penalties.saturatedLinks.isAvoided(preferred, now) && !penalties.isDemoted(current, now))
-                || (preferred.equals(lastSilentParent) && now < returnBackoff.getEndMillis())) {
+                || wasRecentlySilent(preferred, now)) {
             return false;
         }
         if (penalties.isDemoted(current, now)) {

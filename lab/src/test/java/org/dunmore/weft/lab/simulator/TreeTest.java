@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -208,6 +209,33 @@ class TreeTest {
     @Test
     void busyRoomLeavesALinkThatItsLiveTrafficFills() {
         TreeFixture fixture = createTriangle(200_000);
+        assertThat(fixture.getParents(createRoomBesideSaturatedLink(fixture))).containsEntry(2, 1);
+    }
+
+    @Test
+    void silentParentAndAvoidedLinkDoNotAlternate() {
+        TreeFixture fixture = createTriangle(200_000);
+        RoomId roomId = createRoomBesideSaturatedLink(fixture);
+        assertThat(fixture.getParents(roomId)).containsEntry(2, 1);
+        List<Message> subscriptions = new ArrayList<>();
+        fixture.simulation.addFrameListener((source, _, frame) -> {
+            if (source.getIndex() == 2 && MessageCodec.decode(frame) instanceof Message.Subscribe subscribe) {
+                subscriptions.add(subscribe);
+            }
+        });
+
+        fixture.simulation.getServer(1).getProcess().setPaused(true);
+        for (int count = 0; count < 50; count++) {
+            var _ = fixture.simulation.getUser(2).sendMessages(roomId, 1, 100);
+            fixture.simulation.runFor(200);
+        }
+
+        assertThat(subscriptions).hasSizeBetween(1, 3);
+        assertThat(fixture.getParents(roomId)).containsEntry(2, 0);
+    }
+
+    /** Returns a room in which server 2 has left its link to server 0 for that to server 1. */
+    private static RoomId createRoomBesideSaturatedLink(TreeFixture fixture) {
         RoomId roomId = fixture.createRankedRoom(0, 1, 2);
         assertThat(fixture.getParents(roomId)).containsEntry(2, 0);
 
@@ -217,7 +245,7 @@ class TreeTest {
         }
 
         fixture.simulation.runFor(90_000);
-        assertThat(fixture.getParents(roomId)).containsEntry(2, 1);
+        return roomId;
     }
 
     @Test
