@@ -70,6 +70,15 @@ Before the cut, the p99 of deliveries rose from 304 to 359 ms, and that of confi
 and stopped for collections for two thirds as long as they ran. A server that falls behind at 10,000 messages a second has little time left to catch up. The full gap was not run.
 In the set-up, 14 join requests failed instead of 707.
 
+### A second seed
+
+The same build without trunks, on the same machines, with seed 7315 and the checker, took **74.3 s**. The links were as full as before, at 75%, but 59 MB entered instead of 46. That run had no trace, so the cause is unknown.
+The seeds differ by more than trunks did on one seed, so that comparison shows no gain, and does not prove a loss.
+
+It also broke P4. After the load had stopped, one server lacked an event of a room of four for over 60 s. Two members had refused it within a second, for too many requests about that room.
+The run had no debug log. A simulation gave a loop that fits: a server leaves a saturated link for a parent that is silent, returns because of that silence, and leaves again at the next update, with 53 subscriptions in 10 s.
+The rule for saturated links was new, and is fixed (`TreeTest.silentParentAndAvoidedLinkDoNotAlternate`). The full size has not run since.
+
 ## Where the time goes at `d8bafc89`
 
 | | `federation`, seed 7304 | `remote-federation`, seed 7306 |

@@ -13,7 +13,7 @@ They had to gain 15% on real servers. At `44c06b39`, on the same machines and se
 | The median server's CPU time in the heal, s | 13.2 | 11.9 |
 | Delivery before the cut: median; p99, s | 0.44; 2.8 | 0.34; 2.1 |
 
-With trunks the links were 71% full, and without them 79%. The direct connections have the link scheduler, which orders the rooms of a whole link, and the trunks lose that.
+Another seed took 74.3 s without trunks, so this shows no gain, and does not prove a loss. With trunks the links were 71% full, and without them 79%. The direct connections have the link scheduler, which orders the rooms of a whole link, and the trunks lose that.
 The gain of the earlier runs below came from [larger packs](pack-overhead.md) and [fewer duplicates and connections](needless-bytes.md), which arrived at the same time. The 36 servers on one link predate those too, so that gain needs a new measurement.
 If it does not hold, trunks should leave the tree.
 
@@ -50,7 +50,7 @@ The plan was to keep large gaps direct, under the link scheduler. That was wrong
 
 The first two columns ran with a lower limit on the size of a site. The full-size run with grants also had the present window on a trunk, and the one without had 128 KiB.
 
-**The simulator ranks grants wrongly.** There they halved the duplicates at no cost. On real TCP they also cut the duplicates, from 5.1 to 3.3 MB, but left the links 40% idle, and the longest one 65%.
+**The simulator ranks grants wrongly** (`a9b65890`, tag `experiment/trunk-grants`). There they halved the duplicates at no cost. On real TCP they also cut the duplicates, from 5.1 to 3.3 MB, but left the links 40% idle, and the longest one 65%.
 The probable cause: a lost packet delays every grant behind it, and a circuit has no TCP round trip by which to tell that from a queue. Do not tune trunks in the simulator.
 
 ## Where the bytes went

@@ -38,7 +38,7 @@ final class Gateways {
     private int directoryVersion;
 
     /**
-     * Off by default. Trunks save two thirds of TCP's headers, but a heal of 400 servers over four links took 12% longer, and a
+     * Off by default. Trunks save two thirds of TCP's headers, but a heal of 400 servers over four links took no less time, and a
      * hostile gateway can delay one beyond P4. They are for two trusted large sites with one long link (journal/trunks.md).
      */
     private boolean enabled;
